@@ -1,6 +1,7 @@
 # Checkpoints, and where a replayed job still waits
 
 This follows [prefetch-pipeline.md](prefetch-pipeline.md), and replaces its second waste account and its union of the similar traces.
+[proven-use.md](proven-use.md) has since replaced the random choice of checkpoints.
 
 ## Problem
 

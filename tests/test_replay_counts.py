@@ -4,10 +4,10 @@ A job that overtakes its replay has more misses. So each job here pauses, and th
 continue without it.
 """
 
+import ctypes
 import mmap
 import os
 import random
-import time
 
 import pytest
 
@@ -25,6 +25,7 @@ LAN_BYTES = "zenith_fetch_bytes_total"
 LAN_REQUESTS = "zenith_fetch_requests_total"
 MISSES = "zenith_client_read_misses_total"
 PRELOADED_BYTES = "zenith_mount_preloaded_bytes_total"
+PREFETCH_OPERATIONS = "zenith_client_prefetch_operations"
 KERNEL_READS = 'zenith_mount_requests_total{operation="read"}'
 KERNEL_LOOKUPS = 'zenith_mount_requests_total{operation="lookup"}'
 KERNEL_LISTINGS = 'zenith_mount_requests_total{operation="readdirplus"}'
@@ -33,13 +34,14 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)
                                 reason="preloading needs root and two cores")
 
 
+def wait_for_idle_replay(mount):
+    """Waits until the replay can do nothing more before the job's next request."""
+    wait_until(lambda: mount.get_metric(PREFETCH_OPERATIONS) == 0, "an idle replay")
+
+
 def wait_for_final_value(mount, name):
-    """Returns the metric once it has stopped growing. On a loaded machine it may be too low."""
-    previous_value = None
-    while (value := mount.get_metric(name)) != previous_value:
-        previous_value = value
-        time.sleep(0.1)
-    return value
+    wait_for_idle_replay(mount)
+    return mount.get_metric(name)
 
 
 def generate_content(seed, size, compression_ratio=1):
@@ -71,6 +73,24 @@ def list_variant(seed):
 def check_files(mount, contents, names, tree=""):
     for name in names:
         assert (mount.path / tree / "app/v2" / name).read_bytes() == contents[name]
+
+
+def list_page_residency(path):
+    """Returns, for each page of `path`, whether the page cache holds it."""
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
+        flags = (ctypes.c_ubyte * -(-len(mapping) // mmap.PAGESIZE))()
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
+        assert ctypes.CDLL(None).mincore(address, ctypes.c_size_t(len(mapping)), flags) == 0
+    return [bool(flag & 1) for flag in flags]
+
+
+def check_files_between_replays(mount, contents, names):
+    """Like check_files, but lets the replay finish after each file that the mount had to serve."""
+    for name in names:
+        is_preloaded = all(list_page_residency(mount.path / "app/v2" / name))
+        check_files(mount, contents, [name])
+        if not is_preloaded:
+            wait_for_idle_replay(mount)
 
 
 def start_warm_proxy(cluster):
@@ -107,11 +127,10 @@ SEEN_NAMES, UNSEEN_NAMES = list_variant(2), list_variant(3)
 def test_a_variant_is_preloaded_while_its_job_pauses(cluster, release, names, first_names):
     mount = cluster.start_mount("--no-trace-reports")
     content_bytes = len(names) * FILE_BYTES
-    check_files(mount, release, first_names)
-    wait_until(lambda: mount.get_metric(PRELOADED_BYTES) > 0.9 * content_bytes,
-               "the preloading of the job's files")
+    check_files_between_replays(mount, release, first_names)
+    assert mount.get_metric(PRELOADED_BYTES) > 0.9 * content_bytes
     first_miss_count = mount.get_metric(MISSES)
-    check_files(mount, release, names)
+    check_files_between_replays(mount, release, names)
     # The release has about 500 blocks, and the job about 2,400 files.
     assert mount.get_metric(MISSES) - first_miss_count < 60
     assert mount.get_metric(LAN_REQUESTS) < 250
@@ -226,6 +245,26 @@ def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
     contents = {**used, **generate_blocks("lib")}
     traced_names = sorted(name for name in contents if name in used or name.endswith(".a"))
     check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
+
+
+def test_a_job_that_reads_only_files_with_checkpoints_wastes_a_bounded_amount(cluster):
+    """This job is the worst case of any placement: it confirms everything, and reads the least."""
+    contents = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
+                for index in range(UNUSED_BLOCK_COUNT)}
+    files = publish_with_profile(cluster, contents, format_reads(contents, contents))
+    mount = cluster.start_mount("--no-trace-reports")
+    used_names = ["bin/job", "lib/0000"]
+    check_files(mount, files, used_names)
+    for name in contents:
+        path = mount.path / "app/v2" / name
+        if not any(list_page_residency(path)):
+            wait_for_idle_replay(mount)
+        if len(set(list_page_residency(path))) == 2:
+            check_files(mount, files, [name])
+            used_names.append(name)
+    lan_bytes = wait_for_final_value(mount, LAN_BYTES)
+    assert lan_bytes > INITIAL_WASTE_BYTES
+    assert lan_bytes <= 2 * sum(len(files[name]) for name in used_names) + INITIAL_WASTE_BYTES
 
 
 def test_reads_of_cached_blocks_earn_no_waste(cluster):

@@ -21,7 +21,7 @@ of the confirmed sizes. So the first nine hits of equal size earn only the block
 root of the use, and a job that follows its trace keeps over four fifths of its initial lookahead. To keep it that small, each MiB on the LAN
 has its own checkpoint. A slice after a miss overdraws by 1 MiB.
 
-The bound remains statistical. A job that reads exactly the random checkpoints looks like one that reads everything, and only a request per
+That bound was still statistical, and [proven use](../proven-use.md) has since replaced it. A job that reads exactly the random checkpoints looks like one that reads everything, and only a request per
 block could tell them apart.
 
 | 60 runs of that test under load | Before | After |
@@ -45,4 +45,5 @@ cores, so a cost of a tenth is not excluded.
 
 ## Tests
 
-`WasteBudgetTest.CheckpointsThatHitByChanceEarnNoWaste` simulates 3,000 jobs. Its neighbour checks the lookahead of a job that follows its trace.
+`WasteBudgetTest.AJobThatReadsOnlyCheckpointsStaysWithinTheBound` and `test_a_job_that_reads_only_files_with_checkpoints_wastes_a_bounded_amount`
+run the job for which every sample hits.

@@ -73,16 +73,9 @@ void BlockCache::DecodeQueued(std::span<const StoredBlock> blocks) {
   }
 }
 
-void BlockCache::StartDecodingPart(const BlockPart& part, const SharedBytes& stored_bytes) {
-  if (part.length == part.block.content_size) return StartDecoding({{{part.block, stored_bytes}}});
-  decoder_pool_.TrySubmit([this, part, stored_bytes] {
-    const size_t size = part.block.content_size;
-    const auto content = std::make_unique_for_overwrite<char[]>(size);
-    if (!DecompressBlock(part.block, stored_bytes.view, {content.get(), size}).ok()) return;
-    parts_.Insert(MakeKey(part),
-                  SharedBytes::FromString({content.get() + part.offset, part.length}),
-                  part.length + kEntryOverheadBytes);
-  });
+void BlockCache::InsertPart(const BlockPart& part, std::string_view content) {
+  parts_.Insert(MakeKey(part), SharedBytes::FromString(std::string(content)),
+                part.length + kEntryOverheadBytes);
 }
 
 bool BlockCache::TakePart(const BlockPart& part, std::span<char> output) {

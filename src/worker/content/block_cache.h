@@ -53,9 +53,9 @@ class BlockCache {
   // Decompresses those of `blocks` that have bytes on other cores, in order. Best effort.
   void StartDecoding(std::span<const StoredBlock> blocks);
 
-  // Like StartDecoding. Of a `part` that is not the whole block, only its bytes are kept, so that
-  // thousands of pages can wait for their reads.
-  void StartDecodingPart(const BlockPart& part, const SharedBytes& stored_bytes);
+  // Keeps `content`, the bytes of `part`, without the rest of its block, so that thousands of pages
+  // can wait for their reads.
+  void InsertPart(const BlockPart& part, std::string_view content);
   // Returns false unless exactly `part` is in memory. Otherwise moves it to `output`.
   bool TakePart(const BlockPart& part, std::span<char> output);
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/signing.h"
-#include "base/testing/wait_until.h"
 
 namespace zenith {
 namespace {
@@ -15,12 +14,10 @@ TEST(BlockCacheTest, KeepsOnlyTheRequestedPartAndReturnsItOnce) {
   block.stored_size = block.content_size = content.size();
   BlockCache cache([] { return kMiB; });
   const BlockPart part{block, 1000, 4096};
-  cache.StartDecodingPart(part, SharedBytes::FromString(content));
+  cache.InsertPart(part, content.substr(part.offset, part.length));
   std::string output(part.length, '\0');
-  EXPECT_TRUE(WaitUntil([&] {
-    EXPECT_FALSE(cache.TakePart({block, part.offset + 1, part.length}, output));
-    return cache.TakePart(part, output);
-  }));
+  EXPECT_FALSE(cache.TakePart({block, part.offset + 1, part.length}, output));
+  EXPECT_TRUE(cache.TakePart(part, output));
   EXPECT_EQ(output, content.substr(part.offset, part.length));
   EXPECT_FALSE(cache.TakePart(part, output));
   EXPECT_EQ(cache.Find(block), nullptr);

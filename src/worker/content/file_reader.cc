@@ -9,6 +9,25 @@ namespace {
 // A reader decompresses this many blocks itself; waking another thread costs as much as one.
 constexpr size_t kOwnDecodeCount = 3;
 
+// Returns false unless `cache` has exactly the parts of `extents` that `output` at `offset` needs.
+bool TakeCheckpointPage(BlockCache& cache, std::span<const FileExtent> extents, uint64_t offset,
+                        std::span<char> output) {
+  bool has_block = false;
+  for (const auto& [file_offset, extent] : extents) {
+    const uint64_t begin = std::max(offset, file_offset);
+    const uint64_t end = std::min(offset + output.size(), file_offset + extent.length);
+    const std::span<char> bytes = output.subspan(begin - offset, end - begin);
+    if (!extent.block) {
+      std::ranges::fill(bytes, 0);
+      continue;
+    }
+    const BlockPart part{*extent.block, extent.block_offset + (begin - file_offset), bytes.size()};
+    if (!cache.TakePart(part, bytes)) return false;
+    has_block = true;
+  }
+  return has_block;
+}
+
 }  // namespace
 
 std::vector<BlockRef> ListBlocks(std::span<const FileExtent> extents) {
@@ -39,12 +58,7 @@ Status FileReader::CopyRange(const Entry& file, uint64_t offset, std::span<char>
                              LoadContext& loads, bool is_for_kernel) {
   ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
                           catalogs_.MakeReader(loads).GetExtents(file, offset, output.size()));
-  if (extents.size() == 1 && extents.front().extent.block) {
-    const auto& [file_offset, extent] = extents.front();
-    const BlockPart part{*extent.block, extent.block_offset + (offset - file_offset),
-                         output.size()};
-    if (cache_.TakePart(part, output)) return OkStatus();
-  }
+  if (TakeCheckpointPage(cache_, extents, offset, output)) return OkStatus();
   // These references keep every block available, whatever the caches evict meanwhile.
   std::vector<StoredBlock> stored_blocks;
   std::vector<DecodedBlockPtr> decoded_blocks;

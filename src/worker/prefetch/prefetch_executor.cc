@@ -3,6 +3,8 @@
 #include "base/logging.h"
 #include "worker/content/file_reader.h"
 #include "worker/content/memory_budget.h"
+#include "worker/prefetch/checkpoints.h"
+#include "worker/prefetch/prefetch_activity.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
@@ -15,6 +17,12 @@ constexpr size_t kMaxChargesPerBlock = 16;
 
 size_t CountSteps(const PrefetchBatch& batch) {
   return std::max<size_t>(batch.steps.size() + batch.blocks.size(), 1);
+}
+
+void CountReplayedBytes(WasteBudget::Cost cost) {
+  static Counter& replayed_bytes = GetCounter(
+      "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
+  replayed_bytes.Increment(static_cast<double>(cost.GetSizeBytes()));
 }
 
 }  // namespace
@@ -73,8 +81,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
           stream->budget->GetLookaheadBytes() > GetMaxLookaheadBytes(1)) {
         break;
       }
-      AddCharge({.stream = stream, .cost = {GetFetchCostBytes(block)}, .is_guess = true},
-                block.hash);
+      ChargeBlock(stream, block, /*is_guess=*/true);
     }
     batch.blocks.push_back(block);
     content_bytes += block.content_size;
@@ -99,9 +106,7 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
     }
     if (!site_.RecordRequest(pack.hash)) continue;
-    if (guess_stream != nullptr)
-      AddCharge({.stream = guess_stream, .cost = {GetFetchCostBytes(pack)}, .is_guess = true},
-                pack.hash);
+    if (guess_stream != nullptr) ChargeBlock(guess_stream, pack, /*is_guess=*/true);
     if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) {
       hints.push_back(block.pack);
     } else {
@@ -113,15 +118,19 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
   if (!fetches.blocks.empty()) Enqueue({pack_stream_, std::move(fetches), /*is_guess=*/true});
 }
 
-void PrefetchExecutor::AddCharge(Charge charge, const std::optional<Hash>& checkpoint) {
-  static Counter& requested_bytes = GetCounter(
-      "zenith_client_replayed_bytes_total", "Content that was prefetched because traces name it.");
-  charge.position = charge.stream.lock()->budget->Spend(charge.cost);
-  if (!checkpoint) return;
-  if (!charge.is_guess) requested_bytes.Increment(static_cast<double>(charge.cost.GetSizeBytes()));
+void PrefetchExecutor::ChargeBlock(const PrefetchStreamPtr& stream, const BlockRef& block,
+                                   bool is_guess) {
+  const WasteBudget::Cost cost{GetFetchCostBytes(block)};
+  if (!is_guess) CountReplayedBytes(cost);
+  AddCharge(
+      {stream, cost, is_guess, stream->budget->Spend(cost), is_guess ? 0 : cost.GetSizeBytes()},
+      block.hash);
+}
+
+void PrefetchExecutor::AddCharge(Charge charge, const Hash& hash) {
   const MutexLock lock(mutex_);
-  charges_.Insert(*checkpoint);
-  std::vector<Charge>& charges = *charges_.Find(*checkpoint);
+  charges_.Insert(hash);
+  std::vector<Charge>& charges = *charges_.Find(hash);
   std::erase_if(charges, [](const Charge& other) { return other.stream.expired(); });
   if (charges.size() < kMaxChargesPerBlock) charges.push_back(std::move(charge));
 }
@@ -150,9 +159,9 @@ uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint6
       const MutexLock lock(mutex_);
       const std::vector<Charge>* charges = charges_.Find(checkpoint);
       if (charges == nullptr) continue;
-      for (const auto& [key, cost, is_guess, position] : *charges) {
+      for (const auto& [key, cost, is_guess, position, estimated_used_bytes] : *charges) {
         if (const PrefetchStreamPtr stream = key.lock()) stream->budget->Confirm(cost, position);
-        if (!is_guess) confirmed_bytes.Increment(static_cast<double>(cost.GetSizeBytes()));
+        confirmed_bytes.Increment(static_cast<double>(estimated_used_bytes));
         should_resume |= !is_guess;
       }
       charges_.Erase(checkpoint);
@@ -168,7 +177,7 @@ void PrefetchExecutor::Resume() {
 }
 
 void PrefetchExecutor::PostEvent(std::function<void()> event) {
-  thread_.Submit([this, event = std::move(event)] {
+  thread_.Submit([this, event = std::move(event), activity = PrefetchActivity()] {
     if (is_stopped_) return;
     event();
     StartSlices();
@@ -248,8 +257,9 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   }
   if (IsPending(status)) {
     batch->is_waiting = true;
-    batch->loads->SetContinuation(
-        [this, batch] { PostEvent([batch] { batch->is_waiting = false; }); });
+    batch->loads->SetContinuation([this, batch, activity = PrefetchActivity()] {
+      PostEvent([batch] { batch->is_waiting = false; });
+    });
   } else if (!status.ok()) {
     batch->status.Update(status);
     DropBatches(batch->stream);
@@ -273,35 +283,33 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
     return !is_stored && location == BlockStore::Location::kLocal;
   });
   if (!is_limited) return;
-  if (!is_stored) {
-    // A block that is not stored in the page cache needs no checkpoint: the job's read of it
-    // confirms its charge.
-    for (const BlockRef& block : absent_blocks)
-      AddCharge({stream, {GetFetchCostBytes(block)}}, block.hash);
-    return;
-  }
-  uint64_t content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
+  if (is_stored) return ChargeStoredSlice(stream, slice, absent_blocks, other_blocks);
+  for (const BlockRef& block : absent_blocks) ChargeBlock(stream, block, /*is_guess=*/false);
+}
+
+void PrefetchExecutor::ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice,
+                                         std::span<const BlockRef> absent_blocks,
+                                         std::span<const BlockRef> other_blocks) {
   const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
-  // Only the read of a fetched block confirms fetches: a warm cache holds the blocks that jobs use
-  // and lacks the others. So the content of a mostly cached slice has a checkpoint of its own.
-  if (2 * absent_bytes <= slice.stored_bytes) {
-    AddCharge({stream, {.content_bytes = std::exchange(content_bytes, 0)}},
-              slice.TakeCheckpoint(other_blocks, random_()));
-  }
-  if (absent_bytes == 0) return;
-  const size_t group_count = (absent_bytes - 1) / kCheckpointStoredBytes + 1;
-  const size_t group_size = (absent_blocks.size() - 1) / group_count + 1;
-  for (size_t index = 0; index < absent_blocks.size(); index += group_size) {
-    const auto group =
-        std::span(absent_blocks).subspan(index, std::min(group_size, absent_blocks.size() - index));
-    const uint64_t group_bytes = CountStoredBytes(group);
-    const std::optional<Hash> checkpoint = slice.TakeCheckpoint(group, random_());
-    WasteBudget::Cost cost{kCostPerFetchedByte * group_bytes,
-                           content_bytes * group_bytes / absent_bytes};
-    for (const BlockRef& block : group) {
-      if (block.hash != checkpoint) cost.inferred_bytes += GetFetchCostBytes(block);
-    }
-    AddCharge({stream, cost}, checkpoint);
+  const WasteBudget::Cost cost{kCostPerFetchedByte * absent_bytes,
+                               slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size()};
+  absl::flat_hash_set<Hash> content_checkpoints = TakeCheckpoints(
+      slice, absent_blocks, 1 + absent_bytes * ChooseProvenPercent(*stream) / 100, cache_);
+  // A warm cache holds the blocks that jobs use and lacks the others. So the content of a mostly
+  // cached slice has a checkpoint of its own.
+  if (2 * absent_bytes <= slice.stored_bytes)
+    content_checkpoints = TakeCheckpoints(slice, other_blocks, 1, cache_);
+  const uint64_t position = stream->budget->Spend(cost);
+  for (const BlockRef& block : absent_blocks)
+    AddCharge({.stream = stream, .cost = {GetFetchCostBytes(block)}, .position = position},
+              block.hash);
+  if (!content_checkpoints.empty()) CountReplayedBytes(cost);
+  for (const Hash& hash : content_checkpoints) {
+    AddCharge({.stream = stream,
+               .cost = {.content_bytes = cost.GetExcessContentBytes() / content_checkpoints.size()},
+               .position = position,
+               .estimated_used_bytes = cost.GetSizeBytes() / content_checkpoints.size()},
+              hash);
   }
 }
 
@@ -321,7 +329,7 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
   const PreloadRequest request{batch->plan.tree, is_urgent};
   if (target != nullptr) target->LookUpSteps(request, slice.steps, loads->BeginWait());
   blocks_.Load(slice.blocks, *loads);
-  const auto end_slice = [this, batch, byte_count] {
+  const auto end_slice = [this, batch, byte_count, activity = PrefetchActivity()] {
     window_bytes_ -= byte_count;
     ReleaseBatch(*batch);
   };
@@ -333,10 +341,11 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
       batch->status.Update(outcome.status());
       if (!outcome.ok()) continue;
       if (batch->should_decode) blocks_to_decode.push_back({block, *outcome});
-      for (const BlockPart& checkpoint : slice->checkpoints) {
-        if (checkpoint.block.hash == block.hash) cache_.StartDecodingPart(checkpoint, *outcome);
-      }
       loaded_blocks.emplace(block.hash, *std::move(outcome));
+    }
+    for (const BlockRef& block : slice->checkpoint_blocks) {
+      if (const auto found = loaded_blocks.find(block.hash); found != loaded_blocks.end())
+        blocks_to_decode.push_back({block, found->second});
     }
     cache_.StartDecoding(blocks_to_decode);
     if (loaded_blocks.size() < slice->blocks.size()) DropBatches(batch->stream);

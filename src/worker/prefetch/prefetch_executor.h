@@ -5,7 +5,6 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <random>
 
 #include "base/recent_map.h"
 #include "fetch/fetch_counters.h"
@@ -24,8 +23,8 @@ uint64_t GetFetchCostBytes(const BlockRef& block);
 // lookups of a slice overlap the fetch of its blocks, and its pages are stored when both have
 // ended. The slices in progress form the memory window.
 //
-// The kernel does not report a read of a stored page. So one extent of each group of a slice's
-// blocks, its checkpoint, is fetched but not stored, and a read of it confirms the group's cost.
+// Only a request for a block confirms its fetch, and the kernel sends none for a stored page. So
+// some pages of a slice, its checkpoints, are fetched but not stored.
 //
 // A failed fetch drops the other batches of its stream, so that prefetching adds no load to an
 // outage. Thread-safe; no method blocks.
@@ -81,19 +80,22 @@ class PrefetchExecutor {
     Status status;
   };
   using BatchPtr = std::shared_ptr<Batch>;
-  // What a read of a checkpoint confirms.
+  // What a read of a block or pack confirms.
   struct Charge {
     StreamKey stream;
     WasteBudget::Cost cost;
     bool is_guess = false;
     uint64_t position = 0;
+    uint64_t estimated_used_bytes = 0;  // For a metric only. Includes blocks without a checkpoint.
   };
 
   // Returns null unless the target is available.
   PreloadTarget* GetPreloadTarget() const;
   bool Enqueue(Batch batch);
-  // Spends the costs of `charge`, which a read of the block or pack `checkpoint` confirms.
-  void AddCharge(Charge charge, const std::optional<Hash>& checkpoint);
+  // Records that a read of the block or pack `hash` confirms `charge`, which is already spent.
+  void AddCharge(Charge charge, const Hash& hash);
+  // Spends the cost of fetching `block`, and adds that charge.
+  void ChargeBlock(const PrefetchStreamPtr& stream, const BlockRef& block, bool is_guess);
   // True if a running job has paid for fetching `block`, and no job has read it since.
   bool IsCharged(const BlockRef& block);
   uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
@@ -112,6 +114,9 @@ class PrefetchExecutor {
   bool AdvanceQueue(std::deque<BatchPtr>& queue);
   // Spends the cost of `slice`, and with `is_stored` takes its checkpoints out of its ranges.
   void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored);
+  void ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice,
+                         std::span<const BlockRef> absent_blocks,
+                         std::span<const BlockRef> other_blocks);
   void LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
   void DropBatches(const StreamKey& stream);
   void ReleaseBatch(Batch& batch);
@@ -132,14 +137,13 @@ class PrefetchExecutor {
 
   mutable Mutex mutex_;
   PreloadTarget* preload_target_ ABSL_GUARDED_BY(mutex_) = nullptr;
-  // By the hash of the checkpoint's block, or of a guessed pack.
-  RecentMap<Hash, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){8192};
+  // By the hash of a block, or of a guessed pack.
+  RecentMap<Hash, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){14'000};
 
   // These belong to the executor's thread.
   std::map<StreamKey, std::deque<BatchPtr>, std::owner_less<>> queues_;
   StreamKey last_stream_;  // The stream that had the last turn.
   uint64_t window_bytes_ = 0;
-  std::minstd_rand random_;
 
   // Batches and slices bound the number of events.
   ThreadPool thread_{"prefetch-exec", 1, SIZE_MAX};

@@ -14,6 +14,8 @@
 
 namespace zenith {
 
+class BlockCache;
+
 struct PreloadFile {
   std::string path;
   EntryPtr entry;
@@ -27,6 +29,9 @@ struct PageRange {
   uint64_t begin_offset = 0;
   uint64_t end_offset = 0;
   std::vector<FileExtent> extents;  // Those that overlap the range.
+  // If set, the range is one page that the job must request. StorePages passes its bytes to this
+  // cache instead of the kernel, so that its blocks are decompressed only once.
+  BlockCache* checkpoint_cache = nullptr;
 };
 
 // The verified stored bytes of blocks.

@@ -17,22 +17,6 @@ bool HaveSameDirectory(std::string_view left, std::string_view right) {
   return left.substr(0, left.rfind('/') + 1) == right.substr(0, right.rfind('/') + 1);
 }
 
-uint64_t RoundDown(uint64_t offset, uint64_t multiple) { return offset - offset % multiple; }
-uint64_t RoundUp(uint64_t offset, uint64_t multiple) {
-  return RoundDown(offset + multiple - 1, multiple);
-}
-uint64_t GetEndOffset(const FileExtent& item) { return item.file_offset + item.extent.length; }
-
-PageRange MakeRange(std::shared_ptr<const PreloadFile> file, std::span<const FileExtent> extents,
-                    uint64_t begin_offset, uint64_t end_offset) {
-  PageRange range{std::move(file), begin_offset, end_offset};
-  for (const FileExtent& item : extents) {
-    if (item.file_offset < end_offset && GetEndOffset(item) > begin_offset)
-      range.extents.push_back(item);
-  }
-  return range;
-}
-
 class SliceBuilder {
  public:
   SliceBuilder(const TreeReader& reader, PreloadTarget* target)
@@ -70,7 +54,7 @@ class SliceBuilder {
       extended.length = end_offset - offset;
       for (const PageRange& claimed : target_->ClaimPages(extended)) {
         const PageRange& range = slice.ranges.emplace_back(
-            MakeRange(claimed.file, extents, claimed.begin_offset, claimed.end_offset));
+            MakePageRange(claimed.file, extents, claimed.begin_offset, claimed.end_offset));
         for (const BlockRef& block : ListBlocks(range.extents)) AddBlock(block);
       }
     }
@@ -102,59 +86,15 @@ uint64_t CountStoredBytes(std::span<const BlockRef> blocks) {
   return byte_count;
 }
 
-std::optional<Hash> Slice::TakeCheckpoint(std::span<const BlockRef> sampled_blocks,
-                                          uint64_t random_number) {
-  const uint64_t sampled_bytes = CountStoredBytes(sampled_blocks);
-  if (sampled_bytes == 0) return std::nullopt;
-  uint64_t offset = random_number % sampled_bytes;
-  auto block = sampled_blocks.begin();
-  for (; offset >= block->stored_size; ++block) offset -= block->stored_size;
-  // A range may hold only the last bytes of an extent, so the candidates are weighted by length.
-  struct Candidate {
-    std::vector<PageRange>::iterator range;
-    const FileExtent* item = nullptr;
-    uint64_t end_weight = 0;
-  };
-  std::vector<Candidate> candidates;
-  uint64_t total_weight = 0;
-  for (auto range = ranges.begin(); range != ranges.end(); ++range) {
-    for (const FileExtent& item : range->extents) {
-      if (!item.extent.block || item.extent.block->hash != block->hash) continue;
-      total_weight += std::min(GetEndOffset(item), range->end_offset) -
-                      std::max(item.file_offset, range->begin_offset);
-      candidates.push_back({range, &item, total_weight});
-    }
+PageRange MakePageRange(std::shared_ptr<const PreloadFile> file,
+                        std::span<const FileExtent> extents, uint64_t begin_offset,
+                        uint64_t end_offset) {
+  PageRange range{std::move(file), begin_offset, end_offset};
+  for (const FileExtent& item : extents) {
+    if (item.file_offset < end_offset && GetEndOffset(item) > begin_offset)
+      range.extents.push_back(item);
   }
-  // An earlier checkpoint has taken the pages of `block`, so the job's read of it is visible.
-  if (total_weight == 0) return block->hash;
-  auto [position, item, end_weight] = *std::ranges::upper_bound(
-      candidates, offset * total_weight / block->stored_size, {}, &Candidate::end_weight);
-  // The READ of a page that two extents share would also load and decompress the other's block.
-  const uint64_t page_bytes = getpagesize();
-  uint64_t begin_offset = std::max(RoundUp(item->file_offset, page_bytes), position->begin_offset);
-  uint64_t end_offset = GetEndOffset(*item);
-  end_offset =
-      end_offset < position->end_offset ? RoundDown(end_offset, page_bytes) : position->end_offset;
-  // `block` has the same stored bytes, but its content_size differs if only one of them is raw.
-  const BlockRef extent_block = item->extent.block.value_or(*block);
-  BlockPart& checkpoint =
-      checkpoints.emplace_back(BlockPart{extent_block, 0, extent_block.content_size});
-  if (begin_offset >= end_offset) {
-    begin_offset = RoundDown(item->file_offset, page_bytes);
-    end_offset = RoundUp(GetEndOffset(*item), page_bytes);
-  } else if (position->file->is_read_whole) {
-    end_offset = std::min(end_offset, begin_offset + page_bytes);
-    checkpoint = {extent_block, item->extent.block_offset + (begin_offset - item->file_offset),
-                  end_offset - begin_offset};
-  }
-  const PageRange range = std::move(*position);
-  position = ranges.erase(position);
-  for (const auto& [begin, end] :
-       {std::pair(end_offset, range.end_offset), {range.begin_offset, begin_offset}}) {
-    if (begin < end)
-      position = ranges.insert(position, MakeRange(range.file, range.extents, begin, end));
-  }
-  return block->hash;
+  return range;
 }
 
 Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,

@@ -22,24 +22,30 @@ struct BatchPosition {
 struct Slice {
   bool is_empty() const { return steps.empty() && blocks.empty(); }
   uint64_t CountClaimedBytes() const;
-  // Draws one of `sampled_blocks`, a subset of `blocks`, and returns its hash. Moves the pages of
-  // one of its extents from `ranges` to `checkpoints`, or only one page if the job is expected to
-  // read the whole file. The pages stay claimed until the job reads them. Each stored byte is drawn
-  // with equal probability, which makes the confirmed LAN bytes an unbiased estimate of those used.
-  // A tiny file counts as its whole block.
-  std::optional<Hash> TakeCheckpoint(std::span<const BlockRef> sampled_blocks,
-                                     uint64_t random_number);
 
-  std::span<const PrefetchStep> steps;  // Those that it covers wholly or in part.
-  std::vector<PageRange> ranges;        // Claimed.
-  std::vector<BlockRef> blocks;         // In order of first use.
-  uint64_t stored_bytes = 0;            // Of `blocks`, as TakeSlice returns them.
-  std::vector<BlockPart> checkpoints;
+  std::span<const PrefetchStep> steps;      // Those that it covers wholly or in part.
+  std::vector<PageRange> ranges;            // Claimed.
+  std::vector<BlockRef> blocks;             // In order of first use.
+  uint64_t stored_bytes = 0;                // Of `blocks`, as TakeSlice returns them.
+  std::vector<BlockRef> checkpoint_blocks;  // See TakeCheckpoints.
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
 };
 
+inline uint64_t RoundDown(uint64_t offset, uint64_t multiple) { return offset - offset % multiple; }
+inline uint64_t RoundUp(uint64_t offset, uint64_t multiple) {
+  return RoundDown(offset + multiple - 1, multiple);
+}
+inline uint64_t GetEndOffset(const FileExtent& item) {
+  return item.file_offset + item.extent.length;
+}
+
 uint64_t CountStoredBytes(std::span<const BlockRef> blocks);
+
+// Returns the range with those of `extents` that overlap it.
+PageRange MakePageRange(std::shared_ptr<const PreloadFile> file,
+                        std::span<const FileExtent> extents, uint64_t begin_offset,
+                        uint64_t end_offset);
 
 // Takes about `max_bytes` of content, in about `max_stored_bytes` of blocks at most, from
 // `position`, and advances that. If `target` is not null, the pages are claimed there, and the

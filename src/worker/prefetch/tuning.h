@@ -15,9 +15,9 @@ inline constexpr uint64_t kMinSliceBytes = 512 * kKiB;
 inline constexpr uint64_t kMaxSliceBytes = 8 * kMiB;
 // Bounds the LAN bytes of a slice for the page cache if content is incompressible.
 inline constexpr uint64_t kMaxSliceStoredBytes = 3 * kMiB;
-// The LAN bytes that one checkpoint confirms. The sampling error, which a budget withholds, grows
-// with its square root.
-inline constexpr uint64_t kCheckpointStoredBytes = kMiB;
+// The part of a slice's LAN bytes that its checkpoints prove while the job has its full lookahead.
+// Below 1 / (1 + waste_ratio), the lookahead would shrink. See journal/proven-use.md.
+inline constexpr uint64_t kSteadyProvenPercent = 55;
 // A slice may overdraw its budget by this fraction of WasteBudget::Limits::initial_bytes.
 inline constexpr uint64_t kInitialBytesPerOverdraft = 16;
 // For guesses and urgent streams, whose blocks are needed soon.

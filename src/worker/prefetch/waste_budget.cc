@@ -1,15 +1,12 @@
 #include "worker/prefetch/waste_budget.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace zenith {
 namespace {
 
 // Stored content is charged at 1/kContentDiscount, because it wastes only this worker's CPU time.
 constexpr uint64_t kContentDiscount = 3;
-// The standard deviations that are subtracted from the inferred use.
-constexpr double kConfidenceDeviations = 3;
 
 int64_t GetChargedBytes(WasteBudget::Cost cost) {
   return static_cast<int64_t>(std::max(cost.fetch_bytes, cost.content_bytes / kContentDiscount));
@@ -17,14 +14,16 @@ int64_t GetChargedBytes(WasteBudget::Cost cost) {
 
 }  // namespace
 
+uint64_t WasteBudget::Cost::GetExcessContentBytes() const {
+  return content_bytes - std::min(content_bytes, kContentDiscount * fetch_bytes);
+}
+
 uint64_t WasteBudget::GetAvailableBytes(const Limits& limits) const {
   const MutexLock lock(mutex_);
-  const double error_bytes =
-      std::min(inferred_bytes_, kConfidenceDeviations * std::sqrt(inferred_variance_));
-  const double used_bytes = static_cast<double>(confirmed_fetch_bytes_) - error_bytes +
+  const double used_bytes = static_cast<double>(confirmed_fetch_bytes_) +
                             limits.miss_weight * static_cast<double>(missed_fetch_bytes_);
   const int64_t allowed_bytes = static_cast<int64_t>(limits.initial_bytes) +
-                                static_cast<int64_t>(limits.waste_ratio * used_bytes - error_bytes);
+                                static_cast<int64_t>(limits.waste_ratio * used_bytes);
   return std::max<int64_t>(allowed_bytes - unconfirmed_bytes_, 0);
 }
 
@@ -51,9 +50,6 @@ void WasteBudget::Confirm(Cost cost, uint64_t position) {
   const MutexLock lock(mutex_);
   unconfirmed_bytes_ -= GetChargedBytes(cost);
   confirmed_fetch_bytes_ += cost.fetch_bytes;
-  const auto inferred_bytes = static_cast<double>(cost.inferred_bytes);
-  inferred_bytes_ += inferred_bytes;
-  inferred_variance_ += inferred_bytes * inferred_bytes;
   reached_position_ = std::max(reached_position_, position);
 }
 

@@ -12,7 +12,8 @@ namespace zenith {
 // The cost of predictions, and the part of it that the job has used. The unconfirmed cost stays
 // under `initial_bytes` plus `waste_ratio` times the fetch cost of what the job has used. So the
 // lookahead of accurate predictions grows with the job's progress, and inaccurate ones stop.
-// Inferred use counts only with its lower confidence bound, since a sample can hit by chance.
+// Confirm the fetch of a block only after a request for that block, never by inference from others:
+// the bound then holds for every job and every trace.
 // Thread-safe.
 class WasteBudget {
  public:
@@ -27,14 +28,14 @@ class WasteBudget {
   struct Cost {
     // The size of the prediction, whether its blocks were fetched or cached.
     uint64_t GetSizeBytes() const { return std::max(fetch_bytes, content_bytes); }
+    // Returns the part of `content_bytes` that is charged in addition to `fetch_bytes`.
+    uint64_t GetExcessContentBytes() const;
 
     uint64_t fetch_bytes = 0;  // The sum of GetFetchCostBytes over the blocks that were absent.
     // Bytes stored in the page cache. They are charged at a discount, and confirming them adds
     // nothing to the budget: content that compresses well would otherwise allow more LAN bytes than
     // the job has needed.
     uint64_t content_bytes = 0;
-    // The part of `fetch_bytes` whose use is invisible, and is inferred from one random sample.
-    uint64_t inferred_bytes = 0;
   };
 
   uint64_t GetAvailableBytes(const Limits& limits) const;
@@ -45,7 +46,7 @@ class WasteBudget {
 
   // May exceed the available bytes. Returns the position of `cost`, for Confirm.
   uint64_t Spend(Cost cost);
-  // The job has used the prediction for whose `cost` Spend returned `position`.
+  // The job has used the part `cost` of the prediction for which Spend returned `position`.
   void Confirm(Cost cost, uint64_t position);
   // The job reads `cost`, which no prediction has delivered.
   void RecordMiss(Cost cost);
@@ -57,9 +58,6 @@ class WasteBudget {
   uint64_t spent_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t spent_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // At most spent_bytes_.
   uint64_t confirmed_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  // The sum of the confirmed Cost::inferred_bytes. The sum of their squares bounds its variance.
-  double inferred_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  double inferred_variance_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t missed_fetch_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t end_position_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t reached_position_ ABSL_GUARDED_BY(mutex_) = 0;  // At most end_position_.

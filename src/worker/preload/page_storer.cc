@@ -80,21 +80,27 @@ bool PageStorer::BeginTask(Task& task, PreloadSlot& slot) {
   for (size_t index = 0; index < task.pieces.size(); ++index) {
     const bool is_queued = slot.piece_states[index] == PieceState::kQueued;
     task.node_ids.push_back(is_queued ? RetainFile(task.pieces[index].file->node_key) : 0);
-    if (const auto id = static_cast<NodeId>(task.node_ids.back()))
+    const auto id = static_cast<NodeId>(task.node_ids.back());
+    if (id != 0 && task.pieces[index].checkpoint_cache == nullptr)
       table_.RecordSentContent(id, task.pieces[index].end_offset - task.pieces[index].begin_offset);
   }
-  return EncodeStoreTask(task.pieces, task.node_ids, *task.blocks, scheduler_.buffer_pool(), slot);
+  if (!EncodeStoreTask(task.pieces, task.node_ids, *task.blocks, scheduler_.buffer_pool(), slot))
+    return false;
+  task.encoded_size = slot.size;
+  return true;
 }
 
 void PageStorer::EndTask(Task& task) {
   for (const uint64_t id : task.node_ids) {
     if (id != 0) table_.ForgetLookups(static_cast<NodeId>(id), 1);
   }
+  if (task.encoded_size > 0) ReadCheckpointPages(task.pieces, *task.slot, task.encoded_size);
   uint64_t stored_bytes = 0;
   const MutexLock lock(mutex_);
   running_tasks_.erase(&task);
   for (size_t index = 0; index < task.pieces.size(); ++index) {
     const PageRange& piece = task.pieces[index];
+    if (piece.checkpoint_cache != nullptr) continue;  // It stays claimed until its read.
     const bool is_stored =
         task.slot != nullptr && task.slot->piece_states[index] == PieceState::kStored;
     tracker_.EndClaim(GetTrackedRange(piece), is_stored);

@@ -36,6 +36,7 @@ class PageStorer {
     std::vector<PageRange> pieces;
     std::vector<uint64_t> node_ids;  // Retained. 0 for a piece that is skipped.
     PreloadSlot* slot = nullptr;
+    size_t encoded_size = 0;  // 0 unless the task fitted into `slot`.
   };
 
   bool BeginTask(Task& task, PreloadSlot& slot);

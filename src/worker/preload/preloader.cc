@@ -126,7 +126,8 @@ void Preloader::StorePages(const PreloadRequest& request, std::vector<PageRange>
   std::optional<std::string> directory_path;
   for (PageRange& piece : CutIntoPieces(ranges)) {
     const bool has_blocks = std::ranges::all_of(piece.extents, is_loaded);
-    if (has_blocks && (options_.stores_partial_pages || piece.end_offset % getpagesize() == 0)) {
+    if (has_blocks && (options_.stores_partial_pages || piece.checkpoint_cache != nullptr ||
+                       piece.end_offset % getpagesize() == 0)) {
       stored_pieces.push_back(std::move(piece));
       continue;
     }

@@ -237,6 +237,21 @@ TEST_F(PreloaderTest, CheckpointLeavesNoPageThatTwoExtentsShare) {
   EXPECT_EQ(extent_indexes.size(), 1);
 }
 
+TEST_F(PreloaderTest, CheckpointPageReachesTheBlockCacheInsteadOfTheKernel) {
+  const std::string content = EncodeHex(GenerateRandomBytes(2 * kPageBytes));
+  Mount({{"file", content}});
+  stream_ = MakeStream({.target = PrefetchTarget::kPageCache, .limits = {.initial_bytes = kGiB}});
+  PrefetchStep step = MakeRange("file", 0, UINT64_MAX, content.size());
+  step.is_file_read_whole = true;
+  ASSERT_OK(RunBatch({step}));
+  EXPECT_THAT(ListCachedPages("file"), ElementsAre(1, 2, 3));
+  const Extent& extent = step.entry->extents.front();
+  std::string page(kPageBytes, '\0');
+  EXPECT_TRUE(block_cache_.TakePart(
+      {extent.block.value_or(BlockRef()), extent.block_offset, kPageBytes}, page));
+  EXPECT_EQ(page, content.substr(0, kPageBytes));
+}
+
 TEST_F(PreloaderTest, ProcessKeepsTheInputOfAnUnfinishedTask) {
   const FileDescriptor device(open("/dev/null", O_RDWR | O_CLOEXEC));
   std::unique_ptr<PreloadProcess> process = PreloadProcess::Start(device.get()).value();

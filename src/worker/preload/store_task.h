@@ -26,4 +26,9 @@ bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t
 void RunStoreTask(PreloadSlot& slot, std::string_view pool_bytes, int device_descriptor,
                   BlockCache& cache);
 
+// Passes the checkpoints among `pieces` from the finished task in `slot` to their caches.
+// `task_size` is the size of `slot` after EncodeStoreTask.
+void ReadCheckpointPages(std::span<const PageRange> pieces, const PreloadSlot& slot,
+                         size_t task_size);
+
 }  // namespace zenith

@@ -1,6 +1,7 @@
 #include "worker/prefetch/trace/job_replay.h"
 
 #include "trace/step_resolver.h"
+#include "worker/prefetch/prefetch_activity.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
@@ -181,8 +182,9 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
 void JobReplay::SubmitChunks(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
                              std::vector<Chunk> chunks) const {
   const auto submit_resolved_units = [&executor = context_.executor(), tree = tree_, traces, stream,
-                                      has_content = predicts_content_](const TreeReader& reader,
-                                                                       Chunk& chunk) {
+                                      has_content = predicts_content_,
+                                      activity = PrefetchActivity()](const TreeReader& reader,
+                                                                     Chunk& chunk) {
     StepResolver resolver(tree.revision.root, traces->release);
     PrefetchBatch batch{.tree = tree};
     std::erase_if(chunk.units, [&](uint32_t unit) {

@@ -2,6 +2,7 @@
 
 #include "trace/path_lookup.h"
 #include "trace/release_splitter.h"
+#include "worker/prefetch/prefetch_activity.h"
 
 namespace zenith {
 namespace {
@@ -124,7 +125,8 @@ bool TraceSearch::RequestBundle(const TraceIndexEntry& entry, LoadKind kind, Tas
 
 TraceSource::LoadCallback TraceSearch::BeginLoad(LoadKind kind, std::string key) {
   ++load_count_;
-  return [weak = weak_from_this(), kind, key = std::move(key)](const ReleaseTracesPtr& traces) {
+  return [weak = weak_from_this(), kind, key = std::move(key),
+          activity = PrefetchActivity()](const ReleaseTracesPtr& traces) {
     if (const auto self = weak.lock()) self->FinishLoad(kind, key, traces);
   };
 }

@@ -1,0 +1,142 @@
+#include "worker/prefetch/checkpoints.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "worker/prefetch/tuning.h"
+
+namespace zenith {
+namespace {
+
+// The stored sizes of the blocks that have no checkpoint yet.
+using StoredSizes = absl::flat_hash_map<Hash, uint64_t>;
+
+struct Candidate {
+  const PageRange* range = nullptr;
+  uint64_t begin_offset = 0;
+  uint64_t end_offset = 0;
+  std::vector<BlockRef> blocks;  // Those whose use a read of these pages proves.
+  // The stored bytes of `blocks`, scaled by the probability of that read.
+  uint64_t expected_bytes = 0;
+};
+
+// Returns the pages of `range` that hold only `item`, or if there are none, all that hold it.
+std::pair<uint64_t, uint64_t> FindExtentPages(const PageRange& range, const FileExtent& item) {
+  const uint64_t page_bytes = getpagesize();
+  const uint64_t begin = std::max(item.file_offset, range.begin_offset);
+  const uint64_t end = std::min(GetEndOffset(item), range.end_offset);
+  const uint64_t inner_end = end < range.end_offset ? RoundDown(end, page_bytes) : end;
+  if (RoundUp(begin, page_bytes) < inner_end) return {RoundUp(begin, page_bytes), inner_end};
+  return {RoundDown(begin, page_bytes), std::min(RoundUp(end, page_bytes), range.end_offset)};
+}
+
+void AddCandidates(const PageRange& range, const StoredSizes& unproven_sizes,
+                   std::vector<Candidate>& candidates) {
+  const uint64_t page_bytes = getpagesize();
+  const BlockRef* previous_block = nullptr;
+  for (const FileExtent& item : range.extents) {
+    if (!item.extent.block || !unproven_sizes.contains(item.extent.block->hash)) {
+      previous_block = nullptr;
+      continue;
+    }
+    const BlockRef& block = *item.extent.block;
+    const auto [begin, end] = FindExtentPages(range, item);
+    if (!range.file->is_read_whole) {
+      const uint64_t length = std::min<uint64_t>(end - begin, item.extent.length);
+      candidates.push_back(
+          {&range, begin, end, {block}, block.stored_size * length / item.extent.length});
+      continue;
+    }
+    candidates.push_back(
+        {&range, begin, std::min(end, begin + page_bytes), {block}, block.stored_size});
+    const uint64_t shared_offset = RoundDown(item.file_offset, page_bytes);
+    if (previous_block != nullptr && previous_block->hash != block.hash &&
+        shared_offset != item.file_offset) {
+      candidates.push_back({&range,
+                            shared_offset,
+                            std::min(range.end_offset, shared_offset + page_bytes),
+                            {*previous_block, block},
+                            uint64_t{previous_block->stored_size} + block.stored_size});
+    }
+    previous_block = &block;
+  }
+}
+
+// `checkpoints` refer to `slice.ranges`. Two of them may share a page.
+void CutOutCheckpoints(Slice& slice, std::vector<Candidate> checkpoints, BlockCache& cache) {
+  std::ranges::sort(checkpoints, {},
+                    [](const Candidate& item) { return std::pair(item.range, item.begin_offset); });
+  std::vector<PageRange> ranges;
+  auto checkpoint = checkpoints.begin();
+  for (PageRange& range : slice.ranges) {
+    uint64_t offset = range.begin_offset;
+    const auto add_range = [&](uint64_t end_offset, BlockCache* checkpoint_cache) {
+      if (end_offset <= offset) return;
+      ranges.push_back(MakePageRange(range.file, range.extents, offset, end_offset));
+      ranges.back().checkpoint_cache = checkpoint_cache;
+      offset = end_offset;
+    };
+    for (; checkpoint != checkpoints.end() && checkpoint->range == &range; ++checkpoint) {
+      add_range(checkpoint->begin_offset, nullptr);
+      if (range.file->is_read_whole) {
+        add_range(checkpoint->end_offset, &cache);
+      } else {
+        slice.checkpoint_blocks.push_back(checkpoint->blocks.front());
+        offset = std::max(offset, checkpoint->end_offset);
+      }
+    }
+    if (offset == range.begin_offset) {
+      ranges.push_back(std::move(range));
+    } else {
+      add_range(range.end_offset, nullptr);
+    }
+  }
+  slice.ranges = std::move(ranges);
+}
+
+}  // namespace
+
+uint64_t ChooseProvenPercent(const PrefetchStream& stream) {
+  const uint64_t available_bytes = stream.GetAvailableBytes();
+  const bool has_spare_budget = available_bytes > stream.limits.initial_bytes / 2;
+  // A job that misses needs a growing budget, since it leaves predictions unread.
+  if (stream.is_urgent) return has_spare_budget ? kSteadyProvenPercent : 100;
+  // The job is small, or follows the replay so closely that its own requests prove enough.
+  if (has_spare_budget) return 0;
+  const bool lacks_lookahead =
+      available_bytes + stream.budget->GetLookaheadBytes() < stream.limits.initial_bytes;
+  return lacks_lookahead ? 100 : kSteadyProvenPercent;
+}
+
+absl::flat_hash_set<Hash> TakeCheckpoints(Slice& slice, std::span<const BlockRef> blocks,
+                                          uint64_t min_stored_bytes, BlockCache& cache) {
+  StoredSizes unproven_sizes;
+  for (const BlockRef& block : blocks) unproven_sizes.emplace(block.hash, block.stored_size);
+  std::vector<Candidate> candidates;
+  for (const PageRange& range : slice.ranges) AddCandidates(range, unproven_sizes, candidates);
+  // A page costs the job less than an extent, and larger blocks need fewer requests.
+  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& item) {
+    return std::pair(item.range->file->is_read_whole, item.expected_bytes);
+  });
+  const auto is_unproven = [&](const BlockRef& block) {
+    return unproven_sizes.contains(block.hash);
+  };
+  std::vector<Candidate> checkpoints;
+  absl::flat_hash_set<Hash> proven_blocks;
+  uint64_t proven_bytes = 0;
+  for (Candidate& candidate : candidates) {
+    if (proven_bytes >= min_stored_bytes) break;
+    if (!std::ranges::all_of(candidate.blocks, is_unproven)) continue;
+    for (const BlockRef& block : candidate.blocks) {
+      proven_bytes += unproven_sizes.extract(block.hash).mapped();
+      proven_blocks.insert(block.hash);
+    }
+    checkpoints.push_back(std::move(candidate));
+  }
+  CutOutCheckpoints(slice, std::move(checkpoints), cache);
+  return proven_blocks;
+}
+
+}  // namespace zenith
