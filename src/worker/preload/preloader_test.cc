@@ -405,7 +405,11 @@ TEST_F(ExactPagesTest, NoKindOfReadSeesARefusal) {
        }},
       {0, [&](const auto& file) {
          const FileDescriptor copy(memfd_create("copy", MFD_CLOEXEC));
-         return sendfile(copy.get(), file.get(), nullptr, size) == size && check_read(copy);
+         // A stop signal makes sendfile return early, without an error.
+         for (off_t offset = 0; offset < size;) {
+           if (sendfile(copy.get(), file.get(), &offset, size - offset) <= 0) return false;
+         }
+         return check_read(copy);
        }}};
   // A page fault may hold its process's address space locked, which the server needs too.
   EXPECT_OK(RunInParallel(20 * checks.size(), 8, [&](size_t index) {
