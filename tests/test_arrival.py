@@ -4,6 +4,8 @@ import json
 import random
 import subprocess
 
+import pytest
+
 from harness import ZENITH_BINARY, Cluster
 from harness.fault_relay import FaultRelay
 from harness.processes import find_free_port, run_zenith
@@ -45,6 +47,7 @@ def test_wait_returns_once_replicas_and_proxies_serve_a_later_tag(cluster, tmp_p
         assert [server["revision"] for server in report["servers"]] == [2] * 4
 
 
+@pytest.mark.real_time
 def test_timeout_names_only_the_servers_that_lag(cluster):
     origin = cluster.start_origin()
     upstream = cluster.start_replica()
@@ -60,6 +63,7 @@ def test_timeout_names_only_the_servers_that_lag(cluster):
     assert wait_for_arrival("--revision=1", origin.url, stale.url, stale_proxy.url)["arrived"]
 
 
+@pytest.mark.real_time
 def test_server_that_answers_late_raises_the_target(cluster):
     origin, stale = cluster.start_origin(), cluster.start_replica()
     cluster.publish({"file": "1"}, "app")
