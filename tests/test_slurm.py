@@ -722,6 +722,24 @@ def test_node_with_a_dead_mount_starts_no_task_and_drains_itself(nodes):
     assert login.run("$AS_USER srun --quiet --nodelist first echo unmounted") == "unmounted"
 
 
+def test_drained_node_requeues_only_its_own_task_of_an_array(nodes):
+    login, _, second = nodes
+    second.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
+    login.run("$AS_USER sbatch --quiet --array 0-1 --wrap 'sleep infinity'")
+    wait_until(lambda: "Restarts=1" in login.run("scontrol show job 1_1"))
+    first_task = login.run("scontrol show job 1_0")
+    assert "JobState=RUNNING" in first_task and "Restarts=0" in first_task
+
+
+def test_plugin_imports_only_functions_whose_abi_is_the_same_in_all_releases(start_worker_node):
+    symbols = start_worker_node().run("nm -D --undefined-only /usr/lib/zenith/zenith-slurm.so")
+    assert {name for name in symbols.split() if name.startswith(("slurm", "spank"))} == {
+        "slurm_api_version", "slurm_error", "slurm_hostlist_create", "slurm_hostlist_destroy",
+        "slurm_hostlist_shift", "spank_context", "spank_get_item", "spank_getenv", "spank_remote",
+        "spank_setenv", "spank_unsetenv",
+    }
+
+
 def test_node_with_a_stopped_mount_drains_itself_and_returns_the_job_to_the_queue(nodes):
     login, first, _ = nodes
     daemon_pid = json.loads(first.run("zenith status /mnt/sw --json"))["worker_pid"]

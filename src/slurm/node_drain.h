@@ -8,4 +8,8 @@ namespace zenith {
 // slurmstepd, as root. Logs a failure, and returns false.
 bool DrainNode(const std::string& reason);
 
+// Returns the batch job `job_id`, written as for scontrol, to the queue unless the job forbids
+// that. Runs in slurmstepd, as root. Logs a failure.
+void RequeueJob(const std::string& job_id);
+
 }  // namespace zenith

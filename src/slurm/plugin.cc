@@ -193,10 +193,17 @@ void ExpectRevision(const char* zenith_path, const std::string& mount_point, uin
   if (!IsRevision(revision)) step.warnings.push_back(output.substr(0, output.find('\n')));
 }
 
+// One task of a job array has the array's own ID, which scontrol would apply to all its tasks.
+std::string FormatJobId(spank_t spank) {
+  const uint32_t task_id = GetNumberItem(spank, kSpankItemArrayTaskId);
+  const bool has_array_id =
+      task_id != kSlurmNoValue && GetNumberItem(spank, kSpankItemArrayJobId) == step.job_id;
+  return std::to_string(step.job_id) + (has_array_id ? "_" + std::to_string(task_id) : "");
+}
+
 // For a node that can pin no job.
 void LeaveService(spank_t spank, const std::string& cause) {
-  if (DrainNode("zenith: " + cause) && IsBatchStep(spank))
-    slurm_requeue(step.job_id, 0);  // Unless the job forbids that.
+  if (DrainNode("zenith: " + cause) && IsBatchStep(spank)) RequeueJob(FormatJobId(spank));
 }
 
 // Runs in slurmstepd, as root. Returns an error message, or nullopt.
