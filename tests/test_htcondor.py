@@ -165,6 +165,22 @@ def test_node_with_input_of_another_revision_does_not_start(node, commands):
     assert "input from another revision" in node.run("cat 1.err")
 
 
+def test_parallel_job_with_a_post_command_is_refused_at_submission(node):
+    start_htcondor(node, "DAEMON_LIST = MASTER COLLECTOR SCHEDD\n")
+    post_command, queue = '+PostCmd="/bin/true"\n', "machine_count=2\nqueue\n"
+
+    def submit_job(universe, commands, expected_exit_code=0):
+        (node.shared_directory / "job.submit").write_text(commands)
+        command = f"$AS_USER condor_submit universe={universe} executable=/bin/true job.submit"
+        return node.run(command, expected_exit_code)
+
+    for commands in (post_command + queue, queue + post_command + queue):
+        assert "cannot pin the PostCmd" in submit_job("parallel", commands, expected_exit_code=1)
+    assert node.run("condor_q -allusers -autoformat ClusterId") == ""
+    submit_job("parallel", queue)
+    submit_job("vanilla", post_command + "queue\n")
+
+
 def test_worker_with_a_dead_mount_leaves_the_pool_and_its_job_stays_in_the_queue(node):
     node.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
     node.write_script("job", "touch /mnt/shared/started")

@@ -14,7 +14,7 @@ The starter runs it without the job's wrapper, and so on the worker's own revisi
 
 ## Fix
 
-None. The bug is open.
+A submit requirement in the package's HTCondor configuration refuses such a job, and names the remedy.
 
 ## Failed attempts
 
@@ -23,8 +23,9 @@ job exited with 0 without that node's work. That was reverted.
 
 ## Cost
 
-None.
+Submit nodes need the package. A `PostCmd` that reads no mount is refused too. The requirement applies only at submission, so it does not
+see an attribute that `condor_qedit` adds.
 
 ## Tests
 
-`test_post_commands_of_a_parallel_job_read_one_revision` in `tests/known_bugs/test_pinning_bugs.py` is expected to fail.
+`test_parallel_job_with_a_post_command_is_refused_at_submission`.

@@ -6,7 +6,6 @@ import pytest
 
 from test_automount_maps import start_automounter
 from test_automount_pinning import assert_entry_survives_restart
-from test_htcondor import node, run_parallel_job  # noqa: F401
 from test_pinned_jobs import CALLERS, publish_file, start_job
 from test_slurm import READ, THIRD_NODE, assert_input_is_checked_after_options, nodes  # noqa: F401
 
@@ -76,13 +75,6 @@ def test_step_that_srun_refuses_releases_its_resources(nodes):  # noqa: F811
     first.run("mount --bind /bin/false /usr/bin/zenith")
     login.write_script("job", "srun true 2>errors; squeue --steps --noheader --format %j")
     assert "true" not in login.run("$AS_USER salloc --quiet -N2 ./job")
-
-
-def test_post_commands_of_a_parallel_job_read_one_revision(node):  # noqa: F811
-    node.write_script("job", READ)
-    node.write_script("post", f"{READ} >>/mnt/shared/post.out")
-    run_parallel_job(node, '+PostCmd="/mnt/shared/post"\nmachine_count=2\nqueue')
-    assert node.run("cat post.out") in ("one one", "two two")
 
 
 def test_job_is_refused_beside_a_live_overlay_with_a_hung_layer(start_worker_node):
