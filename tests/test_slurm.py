@@ -40,6 +40,9 @@ PartitionName=all Nodes=ALL Default=YES
 """
 THIRD_NODE = "NodeName=third NodeAddr=127.0.0.1 Port=7003 RealMemory=1000\n"
 READ = "cat /mnt/sw/app/file"
+ATTACHED_SRUN = "env -u SLURM_JOB_ID -u SLURM_JOB_NODELIST srun --jobid=$SLURM_JOB_ID"
+# Each value is also the name of a program.
+AMBIGUOUS_OPTIONS = "-J test --task-epilog /bin/true --open-mode truncate"
 STOP_SLURMD = """
 pid=$(cat /run/slurmd.pid); kill $pid
 while grep -qs '^State:.[^Z]' /proc/$pid/status; do sleep 0.1; done
@@ -400,70 +403,113 @@ def test_task_does_not_start_with_input_of_another_revision(nodes):
     assert "standard input in another revision" in login.run("cat job.out")
 
 
-@pytest.mark.parametrize("allocation", ["-w first", "-N2"])
-def test_unpinned_srun_forwards_only_files_that_equal_those_of_the_job(nodes, tmp_path, allocation):
-    login, first, _ = nodes
+def publish_tools(nodes, tmp_path, version):
+    """srun --bcast sometimes drops the output of a short task, so these write to job.out."""
+    programs = {name: f"#!/bin/sh\necho {word} >>/mnt/shared/job.out"
+                for name, word in [("changed", version), ("same", "same")]}
+    directory = write_tree(tmp_path / version, programs | {"list": f"0 /bin/echo {version}\n"})
+    for name in programs:
+        (directory / name).chmod(0o755)
+    revision = nodes[0].cluster.publish(directory, "/tools")["revision"]
+    for node in nodes:
+        node.wait_for_revision(revision)
 
-    def publish_programs(version):
-        programs = {name: f"#!/bin/sh\necho {word} >>/mnt/shared/job.out"
-                    for name, word in [("changed", version), ("same", "same")]}
-        directory = write_tree(tmp_path / version, programs)
-        for name in programs:
-            (directory / name).chmod(0o755)
-        revision = first.cluster.publish(directory, "/tools")["revision"]
-        for node in nodes:
-            node.wait_for_revision(revision)
 
-    login.mount_repository()
-    publish_programs("old")
-    job = start_allocation(login, allocation, """
-        PATH=/mnt/sw/tools:$PATH; step="srun -N1 -w first"; file=/mnt/sw/app/file
+def run_forwarding_steps(nodes, tmp_path, allocation, srun):
+    """Runs steps that forward files which have changed since the job's start, and returns their
+    output. The last two forward an unchanged program, and one of the job's revision."""
+    nodes[0].mount_repository()
+    publish_tools(nodes, tmp_path, "old")
+    job = start_allocation(nodes[0], allocation, f"""
+        PATH=/mnt/sw/tools:$PATH; step="{srun} -N1 -w first"; file=/mnt/sw/app/file
         $step --input $file cat; wait_for_publish
         for option in "--input " --input= "-i " -i "-ui "; do $step $option$file cat; done
+        SLURM_STDINMODE=$file $step cat
+        $step --multi-prog /mnt/sw/tools/list
         $step --bcast=/mnt/shared/copy1 changed
-        $step --chdir /mnt/sw/tools --bcast=/mnt/shared/copy4 ./changed
-        $step --bcast=/mnt/shared/copy2 /mnt/sw/tools/same -i $file changed
-        zenith run /mnt/sw --revision 2 -- $step --bcast=/mnt/shared/copy3 changed
+        $step --chdir /mnt/sw/tools --bcast=/mnt/shared/copy2 ./changed
+        for name in SLURM_REMOTE_CWD SLURM_WORKING_DIR; do
+          env $name=/mnt/sw/tools $step --bcast=/mnt/shared/$name ./changed
+        done
+        $step --bcast=/mnt/shared/copy3 /mnt/sw/tools/same -i $file changed
+        zenith run /mnt/sw --revision 2 -- $step --bcast=/mnt/shared/copy4 changed
     """)
-    publish_programs("new")
-    assert publish_and_read_output(job, *nodes) == ["one"]
-    # srun --bcast sometimes drops the output of a short task, so these files are read instead.
-    assert login.run("cat job.out") == "same old"
-    assert login.run("cat first.log").count("in another revision than the job's") == 7
+    publish_tools(nodes, tmp_path, "new")
+    return publish_and_read_output(job, *nodes)
 
 
-def test_srun_checks_a_program_list_but_not_the_options_of_a_program(nodes):
-    login, first, _ = nodes
-    login.mount_repository()
-
-    def publish_program_list(word):
-        revision = first.cluster.publish({"list": f"0 /bin/echo {word}\n"}, "/multi")["revision"]
-        for node in nodes:
-            node.wait_for_revision(revision)
-
-    publish_program_list("old")
-    program = "uniq -i /mnt/sw/app/file"
-    job = start_allocation(login, "-N2", f"""
-        step="srun -N1 --multi-prog /mnt/sw/multi/list"; $step; wait_for_publish; $step
-        srun -N1 -n1 -w first {program} : -N1 -n1 -w second {program}
-    """)
-    publish_program_list("new")
-    assert publish_and_read_output(job, *nodes) == ["old", "one", "one"]
+@pytest.mark.parametrize("allocation, srun", [
+    ("-w first", "srun"), ("-N2", "srun"), ("-w first", "setpriv --no-new-privs srun"),
+], ids=["one_node", "two_nodes", "user_namespace"])
+def test_srun_in_an_allocation_forwards_the_files_of_the_job(nodes, tmp_path, allocation, srun):
+    assert run_forwarding_steps(nodes, tmp_path, allocation, srun) == ["one"] * 7 + ["old"]
+    assert nodes[0].run("cat job.out") == "old old old old same old"
+    assert "zenith" not in nodes[0].run("cat errors")
 
 
-def assert_input_is_checked_after_options(nodes, options):
+def test_attached_srun_forwards_only_files_that_equal_those_of_the_job(nodes, tmp_path):
+    assert run_forwarding_steps(nodes, tmp_path, "-N2", ATTACHED_SRUN) == ["one"]
+    assert nodes[0].run("cat job.out") == "same old"
+    assert nodes[0].run("cat first.log").count("in another revision than the job's") == 11
+
+
+def test_srun_that_cannot_pin_itself_forwards_only_files_that_equal_those_of_the_job(nodes):
     login = nodes[0]
     login.mount_repository()
+    login.run("mkdir /mnt/app; mount --bind /mnt/sw/app /mnt/app")  # Prevents a user namespace.
     job = start_allocation(login, "-N2", f"""
-        components="-N1 -n1 -w first --input /mnt/sw/app/file cat : -N1 -n1 -w second true"
-        srun -N1 -w first cat /mnt/sw/app/file; wait_for_publish
-        srun {options} $components || echo refused
+        srun="setpriv --no-new-privs srun"; file=/mnt/sw/app/file
+        $srun true; wait_for_publish
+        $srun -N1 -n1 -w first uniq -i $file : -N1 -n1 -w second uniq -i $file
+        SRUN_INPUT=$file $srun true || echo refused
+        $srun {AMBIGUOUS_OPTIONS} -N1 -n1 -w first -i $file cat : -N1 -n1 -w second true ||
+          echo refused
     """)
-    assert publish_and_read_output(job, *nodes) == ["one", "refused"]
+    assert publish_and_read_output(job, *nodes) == ["one", "one", "refused", "refused"]
+    assert "srun itself is not pinned" in login.run("cat errors")
 
 
-def test_srun_checks_the_input_after_an_option_value_that_names_a_program(nodes):
-    assert_input_is_checked_after_options(nodes, "-J test --task-epilog /bin/true")
+def test_heterogeneous_step_gets_the_input_of_the_job_after_ambiguous_options(nodes):
+    login = nodes[0]
+    login.mount_repository()
+    program = "uniq -i /mnt/sw/app/file"
+    job = start_allocation(login, "-N2", f"""
+        first="-N1 -n1 -w first"; second="-N1 -n1 -w second"
+        srun true; wait_for_publish
+        srun $first {program} : $second {program}
+        srun {AMBIGUOUS_OPTIONS} $first --input /mnt/sw/app/file cat : $second true
+    """)
+    assert publish_and_read_output(job, *nodes) == ["one"] * 3
+
+
+def test_queued_srun_forwards_the_file_that_it_has_checked_and_selects_no_revision(nodes):
+    login, first, second = nodes
+    login.mount_repository()
+    first.run("umount /mnt/sw")
+    first.mount_repository(options="--switch manual")
+    srun = "$AS_USER srun --quiet --hold --input /mnt/sw/app/file"
+    jobs = [login.start(f"{srun} -w {name} cat") for name in ("first", "second")]
+    wait_until(lambda: login.run("squeue --noheader --format %T") == "PENDING PENDING")
+    revision = login.cluster.publish({"file": "two\n"}, "/app")["revision"]
+    for node in (login, second):
+        node.wait_for_revision(revision)
+    login.run("scontrol release 1,2")
+    outputs = [job.communicate(timeout=TIMEOUT_SECONDS)[0] for job in jobs]
+    assert outputs[0] == "one\n"
+    assert jobs[1].returncode == 1 and "one" not in outputs[1].split()
+    assert "in another revision than the job's" in login.run("cat second.log")
+
+
+def test_srun_that_pins_itself_keeps_its_environment_and_descriptors(nodes):
+    login = nodes[0]
+    login.mount_repository()
+    login.write_script("job", """
+        umask 027; ulimit -S -s 4000; ulimit -S -n 500
+        echo first | { echo input | LD_LIBRARY_PATH=/lib srun --nodelist /dev/fd/3 sh -c \\
+          'cat; echo $LD_LIBRARY_PATH $#; umask; ulimit -s; ulimit -n' sh '' 'a b' >job.out; } 3<&0
+    """)
+    login.run("$AS_USER salloc -w first ./job")
+    assert login.run("cat job.out") == "input /lib 2 0027 4000 500"
 
 
 @pytest.mark.parametrize("variables", ["", "SLURM_JOB_ID=1 SLURM_JOB_NODELIST=first,second"],

@@ -33,4 +33,4 @@ refused step keeps them until the allocation ends.
 
 ## Tests
 
-`test_unpinned_srun_forwards_only_files_that_equal_those_of_the_job` fails without the fix.
+`test_attached_srun_forwards_only_files_that_equal_those_of_the_job`. Since Z130, an `srun` in an allocation pins itself instead.

@@ -14,18 +14,19 @@ After `-J test`, a heterogeneous step got an `--input` or `--bcast` file of anot
 
 ## Fix
 
-The check skips the values of those options of `srun` that take a user-defined name or path. Still open: the separate value of
-any other option, as in `--open-mode truncate`, counts as the command if it names a program.
+In an allocation, `srun` itself is pinned, so the parser's result no longer matters (Z130). Elsewhere, an argument after an option without
+`=` counts both as that option's value and as the command.
 
 ## Failed attempts
 
-None.
+A table of 24 options whose values are skipped missed the others, as in `--open-mode truncate`. It is deleted.
 
 ## Cost
 
-None.
+In a heterogeneous step whose `srun` lacks the job's pins, `-l program -i FILE` is refused if `FILE` differs in the job's revision. A `--`
+before the program avoids that.
 
 ## Tests
 
-`test_srun_checks_the_input_after_an_option_value_that_names_a_program`.
-Expected to fail: `test_srun_checks_the_input_after_the_value_of_an_unlisted_option` in tests/known_bugs/test_pinning_bugs.py.
+`test_heterogeneous_step_gets_the_input_of_the_job_after_ambiguous_options` and
+`test_srun_that_cannot_pin_itself_forwards_only_files_that_equal_those_of_the_job`.

@@ -10,23 +10,25 @@
 #include <utility>
 
 #include "pin/mount_calls.h"
-#include "pin/pins.h"
+#include "pin/pin_verification.h"
 #include "slurm/subprocess.h"
 
 namespace zenith {
 namespace {
 
-// Returns null unless `file` is a file of a live tree.
-const MountInfo* FindLiveMount(const MountTable& table, const FileDescriptor& file) {
+// Returns nullopt unless `path` is a file of a live tree, or of a pin that covers one.
+std::optional<MountInfo> FindZenithMount(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));  // May trigger an automount.
+  if (!file.is_valid() || IsDirectory(file)) return std::nullopt;
+  const MountTable table = ReadMountTable().value_or(MountTable());
   const MountInfo* mount = FindMountOfDescriptor(table, file.get());
-  return mount != nullptr && GetLivePath(table, *mount) == mount->root && !IsDirectory(file)
-             ? mount
-             : nullptr;
+  if (mount == nullptr || !GetLivePath(table, *mount)) return std::nullopt;
+  return *mount;
 }
 
-// Searches PATH and then `directory`. Returns "" if `name` is no program.
+// Searches PATH and then `directory`, as srun does. Returns "" if `name` is no program.
 std::string FindProgram(const std::string& name, const std::filesystem::path& directory) {
-  const std::string search_path = name.find('/') == std::string::npos ? GetOwnVariable("PATH") : "";
+  const std::string search_path = name.starts_with('.') ? "" : GetOwnVariable("PATH");
   std::istringstream prefixes(search_path + ":.");
   for (std::string prefix; std::getline(prefixes, prefix, ':');) {
     std::string path = directory / prefix / name;
@@ -70,68 +72,92 @@ std::optional<std::string> TakeOptionValue(const std::vector<std::string>& argum
   return is_value_next ? arguments[++index] : argument.substr(last_name_index + 1);
 }
 
-// Moves `index` to the value if arguments[index] is an option whose value is a user-defined name or
-// path, which FindProgram could mistake for the command.
-void SkipOptionValue(const std::vector<std::string>& arguments, size_t& index) {
-  static const std::initializer_list<std::pair<std::string_view, char>> kOptions = {
-      {"--account", 'A'},   {"--clusters", 'M'},  {"--comment", 0},     {"--constraint", 'C'},
-      {"--epilog", 0},      {"--error", 'e'},     {"--exclude", 'x'},   {"--export", 0},
-      {"--gres", 0},        {"--job-name", 'J'},  {"--licenses", 'L'},  {"--mail-user", 0},
-      {"--mcs-label", 0},   {"--nodefile", 'F'},  {"--nodelist", 'w'},  {"--output", 'o'},
-      {"--partition", 'p'}, {"--prefer", 0},      {"--prolog", 0},      {"--qos", 'q'},
-      {"--reservation", 0}, {"--task-epilog", 0}, {"--task-prolog", 0}, {"--wckey", 0}};
-  for (const auto& [name, letter] : kOptions) {
-    if (TakeOptionValue(arguments, index, name, letter)) return;
-  }
-}
+struct ForwardingOptions {
+  std::vector<std::string> inputs;
+  std::vector<std::string> directories;
+  std::vector<std::string> broadcast_commands;
+  std::vector<std::string> program_lists;
+};
 
-std::vector<std::string> ListForwardedFiles() {
-  // SPANK gives no access to srun's own options.
-  std::vector<std::string> arguments;
-  std::ifstream command_line("/proc/self/cmdline");
-  for (std::string argument; std::getline(command_line, argument, '\0');)
-    arguments.push_back(argument);
-  // In each component of a heterogeneous step, the first program counts as the command.
-  const bool has_one_command = optind > 0 && std::cmp_less(optind, arguments.size()) &&
-                               std::ranges::count(arguments, ":") == 0;
-
-  std::vector<std::string> paths = {GetOwnVariable("SLURM_STDINMODE")};
-  std::string directory;
+// Wherever the command line is ambiguous, the result covers both readings. `command_index` is the
+// index of the only command, if that is known.
+ForwardingOptions ParseArguments(const std::vector<std::string>& arguments,
+                                 std::optional<size_t> command_index) {
+  ForwardingOptions options;
   bool has_broadcast = getenv("SLURM_BCAST") != nullptr;
   bool has_program_list = false;
   for (size_t index = 1; index < arguments.size(); ++index) {
     const std::string& argument = arguments[index];
+    const std::string& previous = arguments[index - 1];
     has_broadcast |= IsLongOption(argument, "--bcast");
     has_program_list |= IsLongOption(argument, "--multi-prog");
-    if (has_one_command ? std::cmp_greater_equal(index, optind)
-                        : !FindProgram(argument, directory).empty()) {
-      if (has_program_list) paths.push_back(argument);
-      if (has_broadcast) paths.push_back(FindProgram(argument, directory));
+    if (command_index ? index >= *command_index : !argument.starts_with('-')) {
+      if (has_program_list) options.program_lists.push_back(argument);
+      if (has_broadcast) options.broadcast_commands.push_back(argument);
+      // After an option without "=", `argument` may be its value, so further options may follow.
+      if (!command_index && previous.starts_with('-') && previous != "--" &&
+          previous.find('=') == std::string::npos)
+        continue;
       while (index < arguments.size() && arguments[index] != ":") ++index;
     } else if (const auto input = TakeOptionValue(arguments, index, "--input", 'i')) {
-      paths.front().clear();  // The option overrides the variable.
-      paths.push_back(*input);
-    } else if (const auto value = TakeOptionValue(arguments, index, "--chdir", 'D')) {
-      directory = *value;
-    } else {
-      SkipOptionValue(arguments, index);
+      options.inputs.push_back(*input);
+    } else if (const auto directory = TakeOptionValue(arguments, index, "--chdir", 'D')) {
+      options.directories.push_back(*directory);
     }
   }
-  std::erase(paths, "");
+  return options;
+}
+
+std::vector<std::string> ListForwardedFiles(bool has_parsed_options) {
+  const std::vector<std::string> arguments = ReadOwnArguments();
+  const bool has_one_command = has_parsed_options && optind > 0 &&
+                               std::cmp_less(optind, arguments.size()) &&
+                               std::ranges::count(arguments, ":") == 0;
+  ForwardingOptions options =
+      ParseArguments(arguments, has_one_command ? std::optional<size_t>(optind) : std::nullopt);
+  // An option overrides the variables, but only in its own component.
+  if (options.inputs.empty() || !has_one_command) {
+    for (const char* name : {"SLURM_STDINMODE", "SRUN_INPUT"})
+      options.inputs.push_back(GetOwnVariable(name));
+  }
+  if (options.directories.empty() || !has_one_command) {
+    for (const char* name : {"SLURM_REMOTE_CWD", "SLURM_WORKING_DIR"}) {
+      if (const char* directory = getenv(name)) options.directories.emplace_back(directory);
+    }
+  }
+  if (options.directories.empty() || !has_one_command) options.directories.emplace_back(".");
+
+  std::vector<std::string> paths = options.inputs;
+  paths.insert(paths.end(), options.program_lists.begin(), options.program_lists.end());
+  for (const std::string& command : options.broadcast_commands) {
+    for (const std::string& directory : options.directories)
+      paths.push_back(FindProgram(command, directory));
+  }
+  std::ranges::sort(paths);
+  paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
   return paths;
 }
 
 }  // namespace
 
-std::string DescribeForwardedFiles() {
+bool MayForwardMountedFiles() {
+  return std::ranges::any_of(
+      ListForwardedFiles(/*has_parsed_options=*/false),
+      [](const std::string& path) { return FindZenithMount(path).has_value(); });
+}
+
+std::string DescribeForwardedFiles(const Pins& caller_pins) {
+  const DeviceRevisions caller_revisions =
+      GetDeviceRevisions(ReadMountTable().value_or(MountTable()), caller_pins);
   std::ostringstream description;
-  for (const std::string& path : ListForwardedFiles()) {
-    const FileDescriptor file(open(path.c_str(), O_PATH | O_CLOEXEC));  // May trigger an automount.
-    const MountTable table = ReadMountTable().value_or(MountTable());
-    const MountInfo* mount = FindLiveMount(table, file);
-    if (mount == nullptr) continue;
-    uint64_t revision = kNoRevision;  // Stays for a bind mount of a subdirectory.
-    std::ifstream(mount->mount_point + "/.zenith/revision") >> revision;
+  for (const std::string& path : ListForwardedFiles(/*has_parsed_options=*/true)) {
+    const std::optional<MountInfo> mount = FindZenithMount(path);
+    if (!mount) continue;
+    const std::optional<uint64_t> pinned_revision = GetMountedRevision(*mount);
+    if (pinned_revision && caller_revisions.contains(mount->device_number)) continue;
+    // kNoRevision stays for a live bind mount of a subdirectory.
+    uint64_t revision = pinned_revision.value_or(kNoRevision);
+    if (!pinned_revision) std::ifstream(mount->mount_point + "/.zenith/revision") >> revision;
     std::error_code error;
     description << EscapeMountField(std::filesystem::absolute(path, error).string()) << ' '
                 << revision << ' ' << ComputeChecksum(path) << ' ';

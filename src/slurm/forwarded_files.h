@@ -1,18 +1,24 @@
-// srun reads the files of --input and --bcast itself, and forwards their content to the tasks. In
-// the shell of salloc it is not pinned, and so reads them from the live tree.
+// srun reads the files of --input, --bcast and --multi-prog itself, and forwards their content to
+// the tasks. It cannot be pinned to the job's revisions if it creates the job or has --jobid, so
+// the tasks compare those files with their own.
 #pragma once
 
 #include <optional>
 #include <string>
+
+#include "pin/pins.h"
 
 namespace zenith {
 
 // Passes the result of DescribeForwardedFiles to the tasks.
 inline constexpr const char* kForwardedFilesVariable = "SLURM_ZENITH_FORWARDED_FILES";
 
+// Runs in srun, before it has parsed its options. Returns true if it may forward a file of a mount.
+bool MayForwardMountedFiles();
+
 // Runs in srun, directly after it has parsed its options. Returns "[PATH REVISION CHECKSUM]..." for
-// the files of a live tree that it will forward.
-std::string DescribeForwardedFiles();
+// the files that it will forward from the mounts that are not in `caller_pins`.
+std::string DescribeForwardedFiles(const Pins& caller_pins);
 
 // Returns an error message if the caller sees other content in a file of `description`, or nullopt.
 // The user controls `description`, so the caller must have no privileges.

@@ -3,7 +3,7 @@
 // The first step on the job's first node selects them and stores a PinRecord there. Other nodes get
 // the record in the environment of srun, which inherits it from the batch script or else fetches it
 // from the first node. An srun that is itself pinned, as by `zenith run --tag`, gives its step the
-// revisions that it sees.
+// revisions that it sees. Any other srun pins itself to those of the job, if it can know them.
 //
 // A failure on a node ends the affected tasks instead of being returned, because Slurm may drain
 // the node for an error that one job has caused. A node that can pin no job drains itself.
@@ -23,20 +23,18 @@
 #include "base/file_descriptor.h"
 #include "pin/mount_calls.h"
 #include "slurm/forwarded_files.h"
+#include "slurm/job_environment.h"
 #include "slurm/job_namespace.h"
 #include "slurm/node_drain.h"
 #include "slurm/pin_record.h"
-#include "slurm/record_exchange.h"
 #include "slurm/slurm_release.h"
 #include "slurm/spank_api.h"
+#include "slurm/srun_hooks.h"
 #include "slurm/subprocess.h"
 #include "slurm/task_start_check.h"
 
 namespace zenith {
 namespace {
-
-constexpr const char* kOptOutVariable = "ZENITH_PIN";
-constexpr int kMaxVariableBytes = 128 << 10;
 
 // The state of one slurmstepd, which serves one step. Its tasks inherit a copy.
 struct Step {
@@ -44,50 +42,16 @@ struct Step {
   std::optional<Pins> pins;  // Absent if the step is not pinned.
   bool has_job_pins = true;  // False if srun has other revisions than the job.
   TaskStartCheck start_check;
-  std::string forwarded_files;  // Also set in the srun of an existing allocation.
+  std::string forwarded_files;
   std::optional<std::string> error;
   std::vector<std::string> warnings;
   std::vector<FileDescriptor> mount_roots;  // Keep the host's automounts from expiring.
   BackgroundCommand watcher;  // Ends the reads of a mount whose processes were all killed.
 } step;
 
-// Reads the environment of the job, in srun or in slurmstepd. An unset variable is empty.
-std::string GetJobVariable(spank_t spank, const char* name) {
-  if (spank_remote(spank) != 1) return GetOwnVariable(name);
-  std::vector<char> value(kMaxVariableBytes);
-  return spank_getenv(spank, name, value.data(), kMaxVariableBytes) == kSpankSuccess ? value.data()
-                                                                                     : "";
-}
-
-uint32_t GetNumberItem(spank_t spank, int item) {
-  uint32_t value = 0;
-  spank_get_item(spank, item, &value);
-  return value;
-}
-
-bool IsPinningDisabled(spank_t spank) {
-  return access(kOptOutPath, F_OK) == 0 || GetJobVariable(spank, kOptOutVariable) == "no";
-}
-
-// Ignores the record of another job, from which this one was submitted. The components of a
-// heterogeneous job have their own IDs, and SLURM_JOB_ID is that of the first.
-std::optional<PinRecord> GetInheritedRecord(spank_t spank) {
-  PinRecord record = ParsePinRecord(GetJobVariable(spank, kRecordVariable));
-  if (record.job_id == 0) return std::nullopt;
-  if (record.job_id == GetNumberItem(spank, kSpankItemJobId)) return record;
-  if (std::to_string(record.job_id) == GetJobVariable(spank, "SLURM_JOB_ID")) return record;
-  return std::nullopt;
-}
-
 bool IsBatchStep(spank_t spank) {
   return GetNumberItem(spank, kSpankItemStepId) == kSlurmBatchStepId;
 }
-
-bool IsAuxiliaryStep(spank_t spank) {
-  return !GetJobVariable(spank, kAuxiliaryStepVariable).empty();
-}
-
-Pins ListOwnPins() { return ListMountedPins(ReadMountTable().value_or(MountTable())); }
 
 // A batch step has no srun, and may inherit the variable from the job that has submitted it.
 Pins GetCallerPins(spank_t spank) {
@@ -105,19 +69,6 @@ bool MaySelectRevisions(spank_t spank) {
   return IsBatchStep(spank) || GetInheritedRecord(spank) ||
          GetJobVariable(spank, kSilentNodeVariable).empty() ||
          IsOwnNode(spank, kSilentNodeVariable);
-}
-
-// Returns `mount_point`, and the other paths that show the whole tree of its Zenith file system.
-std::vector<std::string> ListAliases(const MountTable& table, const std::string& mount_point) {
-  std::vector<std::string> aliases = {mount_point};
-  const MountInfo* named = FindTopMount(table, mount_point);
-  for (const MountInfo& mount : table) {
-    if (named != nullptr && mount.device_number == named->device_number &&
-        GetLivePath(table, mount) == "/" && FindTopMount(table, mount.mount_point) == &mount) {
-      aliases.push_back(mount.mount_point);
-    }
-  }
-  return aliases;
 }
 
 // Stores the job's record on this node. `listed_pins` apply to the mounts that the job has no
@@ -318,32 +269,9 @@ void WarnAboutSubmitterPins(spank_t spank) {
   }
 }
 
-bool IsPinningSrun(spank_t spank) {
-  return spank_context() == kSpankContextSrun && !IsAuxiliaryStep(spank) &&
-         !IsPinningDisabled(spank);
-}
-
-// Runs in srun, before it copies the environment for its tasks.
-void CompleteRecord(spank_t spank) {
-  // After a failure, slurm_spank_local_user_init tries again.
-  if (!GetInheritedRecord(spank)) FetchRecord();
-  // After a failure, only the last node reads its mounts.
-  if (const std::optional<PinRecord> record = GetInheritedRecord(spank);
-      record && record->pins.empty())
-    FetchLastNodeRecord();
-}
-
-// Runs in srun, before it copies the environment for its tasks.
-void ExportForwardedFiles() {
-  const std::string description = DescribeForwardedFiles();
-  setenv(kForwardedFilesVariable, description.c_str(), 1);
-  // The step may wait for resources, while the live tree moves on from the job's revision.
-  if (!GetOwnVariable("SLURM_JOB_ID").empty()) step.forwarded_files = description;
-}
-
-void LogFailure(const std::string& message) {
-  slurm_error("zenith: cannot pin the job (%s=no runs it unpinned): %s", kOptOutVariable,
-              message.c_str());
+// The one argument in plugstack.conf is the path of the zenith program.
+const char* GetZenithPath(int argument_count, char** arguments) {
+  return argument_count > 0 ? arguments[0] : "/usr/bin/zenith";
 }
 
 int ExitTaskOnError(const std::optional<std::string>& error) {
@@ -362,20 +290,19 @@ extern const char plugin_name[] = "zenith";
 extern const char plugin_type[] = "spank";
 unsigned plugin_version = zenith::FindSlurmRelease();
 
-// The one argument in plugstack.conf is the path of the zenith program.
+int slurm_spank_init(spank_t spank, int argument_count, char** arguments) {
+  if (spank_context() == zenith::kSpankContextSrun)
+    zenith::InitializeSrun(spank, zenith::GetZenithPath(argument_count, arguments));
+  return zenith::kSpankSuccess;
+}
+
 int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** arguments) {
   if (spank_remote(spank) == 1) {
-    zenith::InitializeStep(spank, argument_count > 0 ? arguments[0] : "/usr/bin/zenith");
-  } else if (spank_context() == zenith::kSpankContextSrun) {
-    setenv(zenith::kCallerPinsVariable, zenith::FormatPins(zenith::ListOwnPins()).c_str(), 1);
-    if (!zenith::IsAuxiliaryStep(spank))
-      setenv(zenith::kLastNodeVariable, zenith::GetLastNodeName().c_str(), 1);
+    zenith::InitializeStep(spank, zenith::GetZenithPath(argument_count, arguments));
   } else if (std::strcmp(program_invocation_short_name, "sbatch") == 0) {
     zenith::WarnAboutSubmitterPins(spank);
-  }
-  if (zenith::IsPinningSrun(spank)) {
-    zenith::ExportForwardedFiles();
-    zenith::CompleteRecord(spank);
+  } else {
+    zenith::PrepareTaskEnvironment(spank);
   }
   return zenith::kSpankSuccess;
 }
@@ -389,12 +316,8 @@ int slurm_spank_task_init(spank_t, int, char**) {
   return zenith::ExitTaskOnError(zenith::step.start_check.Verify());
 }
 
-// An srun that creates the job, or has --jobid, knows the job only now, when it has already copied
-// the environment for its tasks.
 int slurm_spank_local_user_init(spank_t spank, int, char**) {
-  if (!zenith::IsPinningSrun(spank)) return zenith::kSpankSuccess;
-  std::optional<std::string> error = zenith::VerifyForwardedFiles(zenith::step.forwarded_files);
-  if (!error && !zenith::GetInheritedRecord(spank)) error = zenith::SynchronizeRecords();
+  const std::optional<std::string> error = zenith::PrepareTaskLaunch(spank);
   if (error) zenith::LogFailure(*error);
   return error ? zenith::kSpankFailure : zenith::kSpankSuccess;
 }

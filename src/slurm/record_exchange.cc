@@ -107,9 +107,9 @@ std::string GetLastNodeName() {
   return names.empty() ? "" : names.back();
 }
 
-std::optional<std::string> FetchRecord() {
+std::optional<std::string> FetchRecord(bool is_needed_by_srun) {
   const std::vector<std::string> names = ListNodeNames("SLURM_JOB_NODELIST");
-  if (names.empty() || HasOneNode()) return std::nullopt;
+  if (names.empty() || (HasOneNode() && !is_needed_by_srun)) return std::nullopt;
   NodeRecords records;
   if (auto error = CollectNodeRecord(names.front(), 0, records)) {
     setenv(kSilentNodeVariable, names.front().c_str(), 1);

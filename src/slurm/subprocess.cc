@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <fstream>
 
 #include "pin/child_signal.h"
 
@@ -31,6 +32,14 @@ bool IsStepOption(std::string_view variable) {
 std::string GetOwnVariable(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";
+}
+
+std::vector<std::string> ReadOwnArguments() {
+  std::vector<std::string> arguments;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string argument; std::getline(command_line, argument, '\0');)
+    arguments.push_back(argument);
+  return arguments;
 }
 
 bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,

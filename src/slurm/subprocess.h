@@ -16,6 +16,9 @@ inline constexpr const char* kAuxiliaryStepVariable = "SLURM_ZENITH_AUXILIARY_ST
 // Reads the environment that the child processes inherit. An unset variable is empty.
 std::string GetOwnVariable(const char* name);
 
+// Returns the command line of this process, which SPANK does not provide.
+std::vector<std::string> ReadOwnArguments();
+
 // Returns true if the command succeeds. `output` receives its standard output and standard error.
 bool RunCommand(std::vector<const char*> arguments, std::vector<const char*> environment,
                 std::string& output);

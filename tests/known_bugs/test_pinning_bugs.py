@@ -7,7 +7,7 @@ import pytest
 from test_automount_maps import start_automounter
 from test_automount_pinning import assert_entry_survives_restart
 from test_pinned_jobs import CALLERS, publish_file, start_job
-from test_slurm import READ, THIRD_NODE, assert_input_is_checked_after_options, nodes  # noqa: F401
+from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
 
 REASON = "a known issue of README.md"
 pytestmark = pytest.mark.xfail(reason=REASON, strict=False)
@@ -86,7 +86,3 @@ def test_job_is_refused_beside_a_live_overlay_with_a_hung_layer(start_worker_nod
         until grep -q '^State:.T' /proc/$pid/status; do sleep 0.05; done
         zenith run --all --timeout 30s -- true
     """, expected_exit_code=1)
-
-
-def test_srun_checks_the_input_after_the_value_of_an_unlisted_option(nodes):  # noqa: F811
-    assert_input_is_checked_after_options(nodes, "--open-mode truncate")
