@@ -25,6 +25,8 @@ zenith_add_library(base
          nlohmann_json::nlohmann_json
   PRIVATE OpenSSL::Crypto PkgConfig::zstd spdlog::spdlog_header_only)
 set_source_files_properties(src/base/version.cc PROPERTIES COMPILE_DEFINITIONS ZENITH_VERSION="${PROJECT_VERSION}")
+# See src/base/thread_shortage.cc.
+target_link_options(zenith_base INTERFACE LINKER:--wrap=pthread_create,--undefined=__wrap_pthread_create)
 zenith_add_library(pin LAYERS base)
 zenith_add_library(format LAYERS base)
 zenith_add_library(store LAYERS format)

@@ -1,6 +1,5 @@
 """The kernel never kills a mount for exceeding its cgroup's memory limit."""
 
-import contextlib
 import os
 import random
 import subprocess
@@ -9,33 +8,16 @@ from pathlib import Path
 
 import pytest
 
-from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness import run_zenith, wait_until
+from harness.cgroups import create_cgroup, write_cgroup_wrapper
 from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
 
 LIMIT_BYTES = 128 << 20
 
 
-@contextlib.contextmanager
 def create_memory_cgroup():
-    """Yields the directory of a new cgroup with LIMIT_BYTES, below that of this process."""
-    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
-    is_version_1 = "memory" in paths
-    parent = f"/sys/fs/cgroup/memory{paths['memory']}" if is_version_1 else (
-        f"/sys/fs/cgroup{paths.get('', '/absent')}")
-    directory = Path(parent, f"zenith-test-{os.getpid()}")
-    try:
-        directory.mkdir()
-    except OSError as error:
-        pytest.skip(f"cannot create a cgroup: {error}")
-    try:
-        limit_path = directory / ("memory.limit_in_bytes" if is_version_1 else "memory.max")
-        if not limit_path.exists():
-            pytest.skip("the memory controller is not delegated to this cgroup")
-        limit_path.write_text(str(LIMIT_BYTES))
-        yield directory
-    finally:
-        wait_until(lambda: subprocess.call(["rmdir", directory], stderr=subprocess.DEVNULL) == 0)
+    return create_cgroup("memory", LIMIT_BYTES)
 
 
 @pytest.fixture
@@ -46,10 +28,7 @@ def limited_mount(cluster, tmp_path):
     with create_memory_cgroup() as cgroup:
         mount = cluster.start_mount()
         mount.stop()
-        mount.binary = tmp_path / "limited-zenith"
-        mount.binary.write_text(
-            f'#!/bin/sh\necho $$ >{cgroup}/cgroup.procs\nexec {ZENITH_BINARY} "$@"\n')
-        mount.binary.chmod(0o755)
+        mount.binary = write_cgroup_wrapper(cgroup, tmp_path)
         mount.cgroup = cgroup
         try:
             yield mount.start()

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "base/first_error.h"
+#include "base/thread_shortage.h"
 
 namespace zenith {
 
@@ -19,7 +20,14 @@ int GetCoreCount() {
 ThreadPool::ThreadPool(std::string name, int max_threads, size_t max_queued_tasks)
     : name_(std::move(name)),
       max_threads_(std::max(1, max_threads)),
-      max_queued_tasks_(max_queued_tasks) {}
+      max_queued_tasks_(max_queued_tasks) {
+  if (!HasThreadShortageMonitor()) return;
+  std::jthread first_thread([this] { RunTasks(); });
+  auto handler = std::make_unique<ThreadShortageHandler>([this] { HandleThreadShortage(); });
+  const MutexLock lock(mutex_);
+  threads_.push_back(std::move(first_thread));
+  shortage_handler_ = std::move(handler);
+}
 
 ThreadPool::~ThreadPool() {
   WaitUntilIdle();
@@ -28,7 +36,7 @@ ThreadPool::~ThreadPool() {
     stopping_ = true;
     task_queued_.NotifyAll();
   }
-  for (std::thread& thread : threads_) thread.join();
+  for (std::jthread& thread : threads_) thread.join();
 }
 
 void ThreadPool::Submit(std::function<void()> task) {
@@ -54,11 +62,27 @@ void ThreadPool::WaitUntilIdle() {
 void ThreadPool::Enqueue(std::function<void()> task) {
   if (stopping_) return;
   tasks_.push_back(std::move(task));
-  if (threads_.size() < std::min(max_threads_, running_task_count_ + tasks_.size())) {
-    threads_.emplace_back([this] { RunTasks(); });
-  } else {
-    task_queued_.NotifyOne();
-  }
+  is_shrinking_ = false;
+  if (!StartMissingThread()) task_queued_.NotifyOne();
+}
+
+bool ThreadPool::StartMissingThread() {
+  if (threads_.size() >= std::min(max_threads_, running_task_count_ + tasks_.size())) return false;
+  const auto run_tasks = [this] { RunTasks(); };
+  std::jthread thread = shortage_handler_ ? TryStartThread(run_tasks) : std::jthread(run_tasks);
+  if (!thread.joinable()) return false;
+  threads_.push_back(std::move(thread));
+  return true;
+}
+
+void ThreadPool::HandleThreadShortage() {
+  const MutexLock lock(mutex_);
+  if (stopping_) return;
+  // A running task may wait for a queued one, so a failed start must be repeated.
+  while (StartMissingThread()) continue;
+  // The idle threads of this process may be what fills the limit.
+  is_shrinking_ = true;
+  if (threads_.size() > 1) task_queued_.NotifyAll();
 }
 
 void ThreadPool::RunTasks() {
@@ -66,7 +90,16 @@ void ThreadPool::RunTasks() {
   pthread_setname_np(pthread_self(), name_.substr(0, kMaxThreadNameLength).c_str());
   MutexLock lock(mutex_);
   while (true) {
-    while (!stopping_ && tasks_.empty()) task_queued_.Wait(lock);
+    while (!stopping_ && tasks_.empty()) {
+      if (is_shrinking_ && threads_.size() > 1) {
+        const auto self =
+            std::ranges::find(threads_, std::this_thread::get_id(), &std::jthread::get_id);
+        self->detach();
+        threads_.erase(self);
+        return;
+      }
+      task_queued_.Wait(lock);
+    }
     if (tasks_.empty()) return;
     std::function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
@@ -92,7 +125,8 @@ Status RunInParallel(size_t count, int max_threads, const std::function<Status(s
     }
   };
   std::vector<std::jthread> threads;
-  for (size_t i = 1; i < std::min<size_t>(count, max_threads); ++i) threads.emplace_back(run);
+  for (size_t i = 1; i < std::min<size_t>(count, max_threads); ++i)
+    threads.push_back(TryStartThread(run));
   run();
   threads.clear();
   return first_error.GetStatus();

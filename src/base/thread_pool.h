@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <string>
 #include <thread>
 #include <vector>
@@ -16,7 +17,13 @@ namespace zenith {
 // Returns the number of cores that this process may run on.
 int GetCoreCount();
 
-// Runs tasks in FIFO order. Threads start on demand, so an unused pool costs none. Thread-safe.
+class ThreadShortageHandler;
+
+// Runs tasks in FIFO order, on threads that start on demand. Thread-safe.
+//
+// In a process with a monitor (base/thread_shortage.h), the constructor starts the first thread,
+// and may wait for it. During a shortage, tasks run on the threads that exist, and idle threads
+// other than the last exit.
 class ThreadPool {
  public:
   static constexpr size_t kDefaultMaxQueuedTasks = 65536;
@@ -34,6 +41,9 @@ class ThreadPool {
 
  private:
   void Enqueue(std::function<void()> task) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns false if no further thread is needed, or none can start now.
+  bool StartMissingThread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void HandleThreadShortage();
   void RunTasks();
 
   const std::string name_;
@@ -45,9 +55,11 @@ class ThreadPool {
   PoolCondition task_dequeued_;
   std::condition_variable became_idle_;
   std::deque<std::function<void()>> tasks_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::thread> threads_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::jthread> threads_ ABSL_GUARDED_BY(mutex_);
   size_t running_task_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_shrinking_ ABSL_GUARDED_BY(mutex_) = false;        // From a shortage until the next task.
+  std::unique_ptr<ThreadShortageHandler> shortage_handler_;  // Null without a monitor.
 };
 
 // Calls `function` for each index below `count` on up to `max_threads` threads, the caller's

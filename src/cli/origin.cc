@@ -26,7 +26,7 @@ Status RunOrigin(OriginCommandOptions options) {
   // glibc's default of eight arenas per core, each keeping its own freed upload buffers, doubled
   // the peak memory on 32 cores and saved no CPU time. See journal/origin-verification.md.
   mallopt(M_ARENA_MAX, 8);
-  BlockTerminationSignals();
+  ZENITH_RETURN_IF_ERROR(PrepareServerProcess());
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<OriginServer> server,
                           OriginServer::Start(GetRealFileSystem(), options.server));
   AnnounceUrlAndWait(server->url());

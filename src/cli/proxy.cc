@@ -13,7 +13,7 @@ namespace {
 Status RunProxy(const ProxyOptions& options) {
   if (options.max_connections == 0) return InvalidArgumentError("--max-connections must not be 0");
   ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
-  BlockTerminationSignals();
+  ZENITH_RETURN_IF_ERROR(PrepareServerProcess());
   StartLogWriterThread();
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Proxy> proxy, Proxy::Start(options));
   AnnounceUrlAndWait(proxy->url());

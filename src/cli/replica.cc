@@ -34,7 +34,7 @@ StatusOr<std::optional<PrivateKey>> LoadReplicaKey(const KeyPaths& paths,
 
 Status RunReplica(ReplicaOptions options, const KeyPaths& paths) {
   ZENITH_ASSIGN_OR_RETURN(options.replica_key, LoadReplicaKey(paths, options.directory));
-  BlockTerminationSignals();
+  ZENITH_RETURN_IF_ERROR(PrepareServerProcess());
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicaServer> server,
                           ReplicaServer::Start(options));
   AnnounceUrlAndWait(server->url());

@@ -3,7 +3,9 @@
 #include <csignal>
 #include <cstdio>
 
+#include "base/logging.h"
 #include "base/process.h"
+#include "base/thread_shortage.h"
 
 namespace zenith {
 
@@ -14,7 +16,10 @@ void AddListenOption(Command& command, HostPort& address) {
       .SetRequired();
 }
 
-void BlockTerminationSignals() { BlockSignals({SIGINT, SIGTERM}); }
+Status PrepareServerProcess() {
+  BlockSignals({SIGINT, SIGTERM});
+  return StartThreadShortageMonitor() ? OkStatus() : MakeThreadShortageError();
+}
 
 void AnnounceUrlAndWait(const std::string& url) {
   fmt::print("listening on {}\n", url);

@@ -11,9 +11,9 @@ namespace zenith {
 // Adds the required option --listen.
 void AddListenOption(Command& command, HostPort& address);
 
-// Blocks SIGINT and SIGTERM in this thread and in the threads that it starts later. A server calls
-// it before it starts any thread, and then calls AnnounceUrlAndWait.
-void BlockTerminationSignals();
+// Blocks SIGINT and SIGTERM in this thread and in later ones, and starts the monitor of thread
+// shortages. A server calls it before it starts any thread, and then calls AnnounceUrlAndWait.
+Status PrepareServerProcess();
 
 // Prints "listening on URL" and returns on SIGINT or SIGTERM.
 void AnnounceUrlAndWait(const std::string& url);

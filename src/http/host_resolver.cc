@@ -3,7 +3,7 @@
 #include <netdb.h>
 #include <resolv.h>
 
-#include <system_error>
+#include "base/thread_shortage.h"
 
 namespace zenith {
 namespace {
@@ -49,16 +49,16 @@ void HostResolver::Refresh(Duration max_age) {
   if (is_numeric_ || is_resolving_) return;
   if (lookup_time_ && GetMonotonicTime() - *lookup_time_ < max_age) return;
   is_resolving_ = true;
-  try {
-    // A lookup cannot be cancelled, so nothing waits for its thread.
-    std::thread([weak_self = weak_from_this(), loop = loop_, authority = authority_] {
-      loop->Post([weak_self, result = LookUpHost(authority)] {
-        if (const auto self = weak_self.lock()) self->FinishLookup(result);
+  // A lookup cannot be cancelled, so nothing waits for its thread.
+  const bool has_started =
+      TryStartDetachedThread([weak_self = weak_from_this(), loop = loop_, authority = authority_] {
+        loop->Post([weak_self, result = LookUpHost(authority)] {
+          if (const auto self = weak_self.lock()) self->FinishLookup(result);
+        });
       });
-    }).detach();
-  } catch (const std::system_error& error) {
-    FinishLookup(UnavailableError("cannot resolve host {}: {}", authority_.host, error.what()));
-  }
+  if (has_started) return;
+  FinishLookup(
+      UnavailableError("cannot resolve host {}: {}", authority_.host, MakeThreadShortageError()));
 }
 
 void HostResolver::NotifyWhenResolved(std::weak_ptr<std::function<void()>> callback) {

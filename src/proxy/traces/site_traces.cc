@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/json.h"
+#include "base/thread_shortage.h"
 #include "http/protocol.h"
 #include "proxy/tuning.h"
 #include "trace/path_lookup.h"
@@ -72,7 +73,10 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(
   upstream->url = url;
   upstream->is_configured = is_configured;
   upstream->stop_token = stop_token;
-  upstream->thread = std::jthread([this, &followed = *upstream] { FollowUpstream(followed); });
+  const auto follow = [this, &followed = *upstream] { FollowUpstream(followed); };
+  // A request adds an upstream that is not configured, and its event loop must not wait.
+  upstream->thread = is_configured ? std::jthread(follow) : TryStartThread(follow);
+  if (!upstream->thread.joinable()) return nullptr;
   return upstreams_[url] = upstream;
 }
 
@@ -80,7 +84,8 @@ void SiteTraces::HandleRequest(const std::string& upstream_url, HttpRequest requ
                                const HttpResponder& responder) {
   const std::shared_ptr<Upstream> upstream = FindOrAddUpstream(upstream_url, false);
   if (upstream == nullptr) {
-    return responder.Send(MakeTextResponse(429, "this proxy follows too many repositories"));
+    return responder.Send(MakeTextResponse(
+        429, "this proxy follows too many repositories, or cannot start a thread"));
   }
   if (!upstream->has_ended) upstream->last_request_time = GetMonotonicTime();
   if (request.method == "POST" || request.headers.Contains(kShardHeader)) {

@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "base/thread_shortage.h"
 #include "worker/daemon/process_handle.h"
 #include "worker/daemon/tuning.h"
 #include "worker/fuse/mount_point.h"
@@ -50,10 +51,12 @@ class Broker {
   [[noreturn]] void Run(int socket) {
     prctl(PR_SET_NAME, "zenith-broker");
     BlockSignals({SIGPIPE, SIGTERM});
-    StartThread(socket);
-    std::thread([this] {
-      while (!daemon_.WaitForExit(kMaintenanceInterval)) options_.run_maintenance();
-    }).detach();
+    RetryTaskStart([&] { return TryStartRequestThread(socket); });
+    RetryTaskStart([this] {
+      return TryStartDetachedThread([this] {
+        while (!daemon_.WaitForExit(kMaintenanceInterval)) options_.run_maintenance();
+      });
+    });
     ProcessHandle::WaitForEitherExit(daemon_, supervisor_);
     for (Duration delay = daemon_tuning::kTakeoverDelay; !daemon_.WaitForExit(delay);
          delay = daemon_tuning::kTakeoverTimeout) {
@@ -63,11 +66,23 @@ class Broker {
     _exit(EXIT_SUCCESS);
   }
 
+  // Like DaemonProcess::RetryTaskStart, but exits once the daemon has.
+  void RetryTaskStart(const std::function<bool()>& try_start) const {
+    process_.RetryTaskStart([&] {
+      if (try_start()) return true;
+      if (daemon_.WaitForExit(Duration::zero())) _exit(EXIT_SUCCESS);
+      return false;
+    });
+  }
+
  private:
-  void StartThread(int socket) {
+  bool TryStartRequestThread(int socket) {
     ++thread_count_;
     ++idle_thread_count_;
-    std::thread(&Broker::ServeRequests, this, socket).detach();
+    if (TryStartDetachedThread([this, socket] { ServeRequests(socket); })) return true;
+    --thread_count_;
+    --idle_thread_count_;
+    return false;
   }
 
   // The thread that receives a request also answers it, which saves a wakeup.
@@ -77,7 +92,7 @@ class Broker {
       const std::optional<BrokerRequest> request = ReceiveBrokerRequest(socket, reply_socket);
       if (!request) continue;
       if (--idle_thread_count_ == 0 && thread_count_ < daemon_tuning::kMaxBrokerThreads)
-        StartThread(socket);
+        TryStartRequestThread(socket);
       const StatusOr<BrokerReply> reply = HandleRequest(*request);
       ++idle_thread_count_;
       SendBrokerReply(reply_socket.get(), reply);
@@ -153,15 +168,19 @@ Status StartBroker(const DaemonProcess& process, const BrokerOptions& options) {
   if (!broker.can_monitor_daemon()) return ErrnoError(errno, "pidfd_open");
   // Fork twice, so that the broker is a child of neither the daemon nor the supervisor, and
   // survives a signal to all their children.
-  const pid_t pid = fork();
+  const auto fork_process = [&broker] {
+    pid_t pid = -1;
+    broker.RetryTaskStart([&pid] { return (pid = fork()) >= 0; });
+    return pid;
+  };
+  const pid_t pid = fork_process();
   if (pid == 0) {
     daemon_end.Reset();
-    const pid_t broker_pid = fork();
-    if (broker_pid == 0) broker.Run(broker_end.get());
-    _exit(broker_pid > 0 ? EXIT_SUCCESS : EXIT_FAILURE);
+    if (fork_process() == 0) broker.Run(broker_end.get());
+    _exit(EXIT_SUCCESS);
   }
-  if (pid < 0 || !WaitForSuccessfulExit(pid))
-    return ResourceExhaustedError("cannot fork the mount's broker process");
+  if (!WaitForSuccessfulExit(pid))
+    return MakeThreadShortageError();
   close(process.argument_descriptor());  // Whoever can write to it runs commands as the supervisor.
   ConnectToBroker(std::move(daemon_end),
                   std::bind_front(HandleBrokerExit, process.supervisor_pid()));

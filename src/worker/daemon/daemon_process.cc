@@ -5,7 +5,11 @@
 
 #include <atomic>
 
+#include "base/log_throttle.h"
+#include "base/logging.h"
 #include "base/process.h"
+#include "base/resource_limits.h"
+#include "base/thread_shortage.h"
 #include "worker/privilege/broker_client.h"
 
 namespace zenith {
@@ -43,6 +47,25 @@ void DaemonProcess::WaitForUnmount(const std::function<void()>& run_maintenance)
     CheckBrokerConnection();
     run_maintenance();
   }
+}
+
+void DaemonProcess::RetryTaskStart(const std::function<bool()>& try_start) const {
+  for (LogThrottle log_throttle; !try_start();) {
+    FailFirstStart();
+    if (log_throttle.ShouldLog()) LogWarning("{}", MakeThreadShortageError());
+    std::this_thread::sleep_for(kTaskStartRetryInterval);
+  }
+}
+
+void DaemonProcess::FailFirstStart() const {
+  if (std::atomic_ref(state_.has_started).load()) return;
+  RecordStartError(AddResourceLimits(MakeThreadShortageError()));
+  _exit(EXIT_FAILURE);
+}
+
+void DaemonProcess::RecordStartError(const Status& status) const {
+  state_.start_error.fill(0);
+  GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
 }
 
 void DaemonProcess::ReportUnmount() { kill(getpid(), kUnmountSignal); }

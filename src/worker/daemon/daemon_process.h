@@ -33,6 +33,15 @@ class DaemonProcess {
   // first, and every second until ReportUnmount.
   void WaitForUnmount(const std::function<void()>& run_maintenance) const;
 
+  // Repeats `try_start`, which starts a thread or process, until it returns true. After a failure
+  // it calls FailFirstStart. For the daemon and its broker.
+  void RetryTaskStart(const std::function<bool()>& try_start) const;
+  // If the mount has never been usable, no job depends on it: reports a thread shortage to
+  // `zenith mount` and exits. Otherwise does nothing. Thread-safe.
+  void FailFirstStart() const;
+  // The supervisor reports the message of `status` if the daemon fails.
+  void RecordStartError(const Status& status) const;
+
   // Thread-safe.
   static void ReportUnmount();
   // Asks the supervisor, through the broker, to execute the installed program and replace this

@@ -12,6 +12,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/resource_limits.h"
+#include "base/thread_shortage.h"
 #include "base/version.h"
 #include "http/server.h"
 #include "worker/content/memory_budget.h"
@@ -136,6 +137,8 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   options.server.answers_open_requests =
       CanReclaimDeadlock(GetKernelRelease(), prctl(PR_GET_IO_FLUSHER, 0L, 0L, 0L, 0L) == 1);
   ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
+  const ThreadShortageHandler shortage_handler([&process] { process.FailFirstStart(); });
+  process.RetryTaskStart(StartThreadShortageMonitor);
   StartLogWriterThread();  // The log is usually on the cache disk.
   const bool is_restart = process.state().has_started;
   GetCounter("zenith_mount_restarts_total", "Mount daemons that replaced another.")

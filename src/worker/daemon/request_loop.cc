@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "base/logging.h"
+#include "base/thread_shortage.h"
 #include "worker/daemon/control_message.h"
 #include "worker/fuse/tuning.h"
 
@@ -29,11 +30,11 @@ RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
 RequestLoop::~RequestLoop() {
   MutexLock lock(mutex_);
   is_stopping_ = true;
-  std::vector<std::thread> readers = std::move(readers_);
+  std::vector<std::jthread> readers = std::move(readers_);
   reader_needed_.NotifyAll();
   lock.unlock();
   eventfd_write(stop_event_.get(), 1);
-  for (std::thread& reader : readers) reader.join();
+  for (std::jthread& reader : readers) reader.join();
 }
 
 void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
@@ -136,12 +137,16 @@ bool RequestLoop::TryParkReader() {
 void RequestLoop::ActivateReader() {
   const MutexLock lock(mutex_);
   if (is_stopping_ || active_reader_count_ >= max_active_reader_count_) return;
-  if (++active_reader_count_ > readers_.size()) {
-    readers_.emplace_back(&RequestLoop::RunReader, this, readers_.size());
-    return;
+  if (active_reader_count_ < readers_.size()) {
+    ++pending_wakeup_count_;
+    reader_needed_.NotifyOne();
+  } else {
+    const auto run_reader = [this, index = readers_.size()] { RunReader(index); };
+    std::jthread reader = readers_.empty() ? std::jthread(run_reader) : TryStartThread(run_reader);
+    if (!reader.joinable()) return;
+    readers_.push_back(std::move(reader));
   }
-  ++pending_wakeup_count_;
-  reader_needed_.NotifyOne();
+  ++active_reader_count_;
 }
 
 // The kernel holds a request's node only until the reply, which the previous mount daemon may have

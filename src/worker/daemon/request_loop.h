@@ -66,7 +66,7 @@ class RequestLoop {
   Mutex mutex_;
   PoolCondition reader_needed_;
   // A reader is active or parked. At least one is active.
-  std::vector<std::thread> readers_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::jthread> readers_ ABSL_GUARDED_BY(mutex_);
   size_t active_reader_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t pending_wakeup_count_ ABSL_GUARDED_BY(mutex_) = 0;
 

@@ -11,9 +11,11 @@
 #include <cstring>
 #include <thread>
 
+#include "base/log_throttle.h"
 #include "base/logging.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "base/thread_shortage.h"
 #include "worker/daemon/process_handle.h"
 #include "worker/daemon/tuning.h"
 #include "worker/fuse/mount_point.h"
@@ -23,6 +25,12 @@ namespace {
 
 constexpr Duration kKillWarningInterval = std::chrono::seconds(60);
 constexpr timespec kDaemonExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
+
+bool IsTerminationPending() {
+  sigset_t signals;
+  sigpending(&signals);
+  return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
+}
 
 }  // namespace
 
@@ -74,8 +82,14 @@ Status Supervisor::StartDaemon() {
   if (state_.has_started) ++state_.restart_count;
   EndReload(state_);
   const pid_t supervisor_pid = getpid();
-  const pid_t pid = fork();
-  if (pid < 0) return ErrnoError(errno, "fork the mount daemon");
+  pid_t pid = -1;
+  for (LogThrottle log_throttle; (pid = fork()) < 0;) {
+    if (!state_.has_started) return MakeThreadShortageError();
+    if (IsTerminationPending()) return OkStatus();
+    if (log_throttle.ShouldLog()) LogWarning("{}", MakeThreadShortageError());
+    std::this_thread::sleep_for(kTaskStartRetryInterval);
+    ReapDaemon();  // Other children count against a task limit until they are reaped.
+  }
   if (pid > 0) {
     handover_.daemon_pid = pid;
     daemon_start_time_ = GetMonotonicTime();
@@ -84,11 +98,10 @@ Status Supervisor::StartDaemon() {
   // Close `argument_reader_` in the daemon, which could otherwise truncate the checked arguments by
   // reading them.
   argument_reader_.Reset();
-  const Status status =
-      daemon_main_(DaemonProcess(handover_, &state_, supervisor_pid, argument_writer_.get(),
-                                 early_crash_count_ >= daemon_tuning::kCrashLoopCount));
-  state_.start_error.fill(0);
-  GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
+  const DaemonProcess process(handover_, &state_, supervisor_pid, argument_writer_.get(),
+                              early_crash_count_ >= daemon_tuning::kCrashLoopCount);
+  const Status status = daemon_main_(process);
+  process.RecordStartError(status);
   std::exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);  // NOLINT(concurrency-mt-unsafe)
 }
 
@@ -116,9 +129,10 @@ std::optional<int> Supervisor::ReapDaemon() {
 }
 
 Status Supervisor::ReplaceDaemon(int wait_status) {
-  if (WIFEXITED(wait_status)) {
-    const std::string message(state_.start_error.data(),
-                              strnlen(state_.start_error.data(), state_.start_error.size()));
+  const std::string message(state_.start_error.data(),
+                            strnlen(state_.start_error.data(), state_.start_error.size()));
+  // A daemon kills itself when its broker fails.
+  if (WIFEXITED(wait_status) || (!state_.has_started && !message.empty())) {
     const Status error =
         UnavailableError("{}", message.empty() ? "the mount daemon failed" : message);
     if (!state_.has_started || ++failed_start_count_ >= daemon_tuning::kMaxFailedStartCount)

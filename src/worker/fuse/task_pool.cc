@@ -1,11 +1,8 @@
 #include "worker/fuse/task_pool.h"
 
-#include <pthread.h>
-
 #include <algorithm>
 #include <utility>
 
-#include "base/thread_pool.h"
 #include "worker/fuse/tuning.h"
 
 namespace zenith {
@@ -29,13 +26,19 @@ size_t TaskPool::GetMaxRunningTasks(TaskKind kind) {
   return 1;  // Delays end in the order of their submission.
 }
 
+TaskPool::TaskPool() {
+  for (const TaskKind kind :
+       {TaskKind::kAttempt, TaskKind::kDelay, TaskKind::kInvalidation, TaskKind::kRevisionSearch,
+        TaskKind::kLocalControl, TaskKind::kNetworkControl}) {
+    thread_pools_.try_emplace(kind, "fuse-task",
+                              static_cast<int>(kMaxQueuesPerKind * GetMaxRunningTasks(kind)),
+                              /*max_queued_tasks=*/SIZE_MAX);
+  }
+}
+
 TaskPool::~TaskPool() {
-  MutexLock lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopping_ = true;
-  std::vector<std::thread> threads = std::move(threads_);
-  queue_ready_.NotifyAll();
-  lock.unlock();
-  for (std::thread& thread : threads) thread.join();
 }
 
 bool TaskPool::TrySubmit(TaskKind kind, uint32_t user_id, std::function<void()> task) {
@@ -52,36 +55,21 @@ bool TaskPool::TrySubmit(TaskKind kind, uint32_t user_id, std::function<void()> 
   queue.tasks.push_back(std::move(task));
   if (queue.thread_count == GetMaxRunningTasks(kind)) return true;
   ++queue.thread_count;
-  ready_queues_.emplace_back(kind, found);
-  if (ready_queues_.size() <= idle_thread_count_) {
-    queue_ready_.NotifyOne();
-  } else {
-    ++idle_thread_count_;
-    threads_.emplace_back(&TaskPool::RunThread, this);
-  }
+  thread_pools_.at(kind).Submit([this, kind, found] { DrainQueue(kind, found); });
   return true;
 }
 
-void TaskPool::RunThread() {
-  pthread_setname_np(pthread_self(), "fuse-task");
+void TaskPool::DrainQueue(TaskKind kind, QueuesByUser::iterator position) {
   MutexLock lock(mutex_);
-  while (true) {
-    while (ready_queues_.empty() && !is_stopping_) queue_ready_.Wait(lock);
-    if (ready_queues_.empty()) return;
-    const auto [kind, found] = ready_queues_.front();
-    ready_queues_.pop_front();
-    --idle_thread_count_;
-    Queue& queue = found->second;
-    while (!queue.tasks.empty()) {
-      std::function<void()> task = std::move(queue.tasks.front());
-      queue.tasks.pop_front();
-      lock.unlock();
-      std::exchange(task, nullptr)();  // Its captures are destroyed outside the lock.
-      lock.lock();
-    }
-    if (--queue.thread_count == 0) queues_[kind].erase(found);
-    ++idle_thread_count_;
+  Queue& queue = position->second;
+  while (!queue.tasks.empty()) {
+    std::function<void()> task = std::move(queue.tasks.front());
+    queue.tasks.pop_front();
+    lock.unlock();
+    std::exchange(task, nullptr)();  // Its captures are destroyed outside the lock.
+    lock.lock();
   }
+  if (--queue.thread_count == 0) queues_[kind].erase(position);
 }
 
 }  // namespace zenith

@@ -4,11 +4,9 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <thread>
-#include <vector>
 
 #include "base/mutex.h"
-#include "base/pool_condition.h"
+#include "base/thread_pool.h"
 
 namespace zenith {
 
@@ -24,7 +22,8 @@ enum class TaskKind {
 // The threads that work for pending requests. Each pair of a TaskKind and a user has its own FIFO
 // queue, with a limit on its running tasks. A task within that limit starts at once, on an idle or
 // a new thread, so no queue waits for another. Beyond kMaxQueuesPerKind users with tasks of one
-// kind, a further user shares the shortest queue of that kind. Thread-safe.
+// kind, a further user shares the shortest queue of that kind. While no thread can start, each
+// kind still has one. Thread-safe.
 class TaskPool {
  public:
   static constexpr size_t kMaxQueuesPerKind = 32;
@@ -33,6 +32,7 @@ class TaskPool {
   // Returns the limit on the running tasks of one queue.
   static size_t GetMaxRunningTasks(TaskKind kind);
 
+  TaskPool();
   // Runs the tasks that are still queued, then joins the threads.
   ~TaskPool();
 
@@ -42,20 +42,16 @@ class TaskPool {
  private:
   struct Queue {
     std::deque<std::function<void()>> tasks;
-    size_t thread_count = 0;  // The threads that drain it, plus its entries in `ready_queues_`.
+    size_t thread_count = 0;  // The submitted calls of DrainQueue that have not returned.
   };
   using QueuesByUser = std::map<uint32_t, Queue>;
 
-  void RunThread();
+  void DrainQueue(TaskKind kind, QueuesByUser::iterator position);
 
   Mutex mutex_;
-  PoolCondition queue_ready_;
   std::map<TaskKind, QueuesByUser> queues_ ABSL_GUARDED_BY(mutex_);
-  // Each entry is for one idle thread to take.
-  std::deque<std::pair<TaskKind, QueuesByUser::iterator>> ready_queues_ ABSL_GUARDED_BY(mutex_);
-  std::vector<std::thread> threads_ ABSL_GUARDED_BY(mutex_);
-  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  std::map<TaskKind, ThreadPool> thread_pools_;  // Destroyed first.
 };
 
 }  // namespace zenith

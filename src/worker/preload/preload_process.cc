@@ -14,6 +14,7 @@
 #include "base/process.h"
 #include "base/resource_limits.h"
 #include "base/thread_pool.h"
+#include "base/thread_shortage.h"
 #include "worker/content/memory_budget.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/store_task.h"
@@ -108,18 +109,21 @@ void PreloadProcess::RunChild(int device_descriptor, int lookup_socket, int stor
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "zenith-preload");
   CloseOtherDescriptors({device_descriptor, lookup_socket, store_socket});
-  for (int index = 0; index < GetThreadCount(PreloadTaskKind::kStore); ++index) {
-    std::thread([=, this] {
-      prctl(PR_SET_NAME, "zenith-store");
-      RunTasks(PreloadTaskKind::kStore, store_socket, device_descriptor);
-    }).detach();
+  const auto run_stores = [=, this] {
+    prctl(PR_SET_NAME, "zenith-store");
+    RunTasks(PreloadTaskKind::kStore, store_socket, device_descriptor);
+  };
+  // One thread of each kind suffices.
+  while (!TryStartDetachedThread(run_stores)) std::this_thread::sleep_for(kTaskStartRetryInterval);
+  for (int index = 1; index < GetThreadCount(PreloadTaskKind::kStore); ++index) {
+    TryStartDetachedThread(run_stores);
   }
   // This thread and those that it starts from here on get a descriptor table without the device.
   // The number stays reserved, because ThreadSanitizer assumes that all threads share one table.
   if (close_range(device_descriptor, device_descriptor, CLOSE_RANGE_UNSHARE) != 0) _exit(errno);
   syscall(SYS_dup3, lookup_socket, device_descriptor, 0);
   for (int index = 1; index < GetThreadCount(PreloadTaskKind::kLookup); ++index) {
-    std::thread([=, this] { RunTasks(PreloadTaskKind::kLookup, lookup_socket, -1); }).detach();
+    TryStartDetachedThread([=, this] { RunTasks(PreloadTaskKind::kLookup, lookup_socket, -1); });
   }
   RunTasks(PreloadTaskKind::kLookup, lookup_socket, -1);
 }
