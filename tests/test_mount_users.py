@@ -84,13 +84,31 @@ def test_other_users_read_and_pin_but_do_not_control_a_root_mount(run_script):
 def test_ordinary_user_mounts_through_fusermount(run_script):
     output = run_script("""
         $AS_USER $MOUNT
-        $AS_USER cat mount/tree/private
+        $AS_USER cat mount/tree/file
+        $AS_USER stat -c %u:%g mount/tree/private
+        $AS_USER cat mount/tree/private 2>&1 || true
         $AS_USER ./zenith switch mount
         $AS_USER ./zenith run mount --revision 1 -- ls mount
         kill $($AS_USER ./zenith status mount | awk '/^supervisor pid/ {print $3}')
         while grep -q "$PWD/mount " /proc/self/mountinfo; do sleep 0.05; done
     """)
-    assert output == ["private", "already at revision 2", "tree"]
+    assert output == ["one", "0:0", "cat: mount/tree/private: Permission denied",
+                      "already at revision 2", "tree"]
+
+
+@pytest.mark.skipif(not shutil.which("fusermount3"), reason="needs fusermount3")
+def test_transaction_on_a_mount_through_fusermount_keeps_owners(run_script, cluster):
+    output = run_script(f"""
+        $AS_USER $MOUNT
+        install -o 65534 -m 600 {cluster.publisher_key} key
+        TMPDIR=. $AS_USER ./zenith transaction {cluster.origin.url} mount/tree --key key \\
+            --keep-modes -- sh -ec '
+            cd mount/tree; echo more >>file; umask 077; echo own >new
+            if echo more >>private; then exit 1; fi' >&2
+        $AS_USER ./zenith switch mount >&2
+        $AS_USER sh -ec 'cd mount/tree; stat -c "%n %u %a %s" file private new; cat new'
+    """)
+    assert output == ["file 0 644 9", "private 0 600 8", "new 65534 600 4", "own"]
 
 
 @pytest.mark.skipif(not shutil.which("fusermount3"), reason="needs fusermount3")

@@ -20,7 +20,6 @@ uint64_t GetTimeoutSeconds(bool may_cache) { return may_cache ? kUnlimitedTimeou
 }  // namespace
 
 AttributeEncoder::IdMap::IdMap(const std::string& map_path, uint32_t own_id) : own_id_(own_id) {
-  if (GetMountOwner().user_id != 0) return;
   std::ifstream file(map_path);
   // A kernel without user namespaces has no such file.
   if (!file) ranges_.emplace_back(0, UINT32_MAX);

@@ -12,9 +12,8 @@ namespace zenith {
 
 // Converts entries to the kernel's structures. Immutable.
 //
-// Owners are shown as published where the mounting user's namespace can represent them and that
-// user is root. Otherwise the mounting user owns the entry, since no one else could use its owner
-// bits.
+// Owners are shown as published where the mount's user namespace can represent them. Otherwise the
+// mounting user owns the entry.
 class AttributeEncoder {
  public:
   AttributeEncoder();
