@@ -162,17 +162,18 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   std::error_code error;
   handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
   handover.start_directory = std::filesystem::current_path(error);
-  ZENITH_ASSIGN_OR_RETURN(handover.mount_point, PrepareMountPoint(options.mount_point));
+  // Close inherited descriptors: the caller may wait for end of file on a pipe among them.
+  if (!options.stay_in_foreground) close_range(STDERR_FILENO + 1, ~0U, 0);
+  ZENITH_ASSIGN_OR_RETURN(PreparedMountPoint mount_point, PrepareMountPoint(options.mount_point));
+  handover.mount_point = mount_point.canonical_path;
   ZENITH_RETURN_IF_ERROR(options.check_mount_point(handover.mount_point));
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
   WarnAboutAnonymousCallers();
   FileDescriptor log_file;
   if (!options.stay_in_foreground) {
-    // Close inherited descriptors: the caller may wait for end of file on a pipe among them.
-    close_range(STDERR_FILENO + 1, ~0U, 0);
     ZENITH_ASSIGN_OR_RETURN(log_file, OpenLogFile(options.log_path));
     const Status status = ReattachMount(options, handover.mount_point, log_file);
-    if (status.ok()) return OkStatus();
+    if (status.ok()) return UnmountIfStacked(handover.mount_point);
     LogDebug("starting a new daemon: {}", status);
   }
   ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file, SharedStateFile::Create());
@@ -183,6 +184,8 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   handover.state_descriptor = state_file.descriptor();
   SharedState& state = state_file.state();
   ZENITH_ASSIGN_OR_RETURN(handover.device_number, GetDeviceNumber(handover.mount_point));
+  ZENITH_RETURN_IF_ERROR(UnmountIfStacked(handover.mount_point));
+  mount_point.lock.Reset();
   state.device_number = handover.device_number;
   state.journal.request_timeout_seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/true);
   ApplyKernelReadAhead(options, handover.device_number);

@@ -24,11 +24,14 @@
 #include "base/text.h"
 #include "worker/fuse/abandoned_mount.h"
 #include "worker/fuse/mount_table.h"
+#include "worker/fuse/mount_point_lock.h"
 
 namespace zenith {
 namespace {
 
 constexpr unsigned long kFixedFlags = MS_RDONLY | MS_NOSUID | MS_NODEV;
+// Each attempt removes one dead mount of a stack.
+constexpr int kMaxPrepareAttemptCount = 64;
 constexpr int kConnectionEndTimeoutMs = 1000;
 
 std::string EscapeOptionValue(const std::string& value) {
@@ -68,16 +71,21 @@ Status CheckMounted(const std::string& mount_point, dev_t device_number) {
   return OkStatus();
 }
 
-}  // namespace
+Status MakeAlreadyMountedError(const std::string& mount_point) {
+  return AlreadyExistsError(
+      "{} is already mounted, and keeps its options; change them with `zenith reload --set`, or "
+      "unmount first",
+      Quote(mount_point));
+}
 
-StatusOr<std::string> PrepareMountPoint(const std::string& path) {
-  ZENITH_ASSIGN_OR_RETURN(std::string mount_point, GetCanonicalPath(path));
+// Returns false if `mount_point` has no Zenith mount, and an error if it has a working one.
+StatusOr<bool> UnmountDeadMount(const std::string& mount_point) {
   const StatusOr<MountInfo> mount = FindMount(mount_point);
   if (!mount.ok() || !IsMountAbandoned(mount_point)) {
     struct statfs statistics = {};
     if (statfs(mount_point.c_str(), &statistics) == 0) {
-      if (statistics.f_type != FUSE_SUPER_MAGIC || !mount.ok()) return mount_point;
-      return AlreadyExistsError("{} is already mounted", Quote(mount_point));
+      if (statistics.f_type != FUSE_SUPER_MAGIC || !mount.ok()) return false;
+      return MakeAlreadyMountedError(mount_point);
     }
     if (const int error_number = errno;
         !mount.ok() || (error_number != ENOTCONN && error_number != ECONNABORTED)) {
@@ -86,7 +94,34 @@ StatusOr<std::string> PrepareMountPoint(const std::string& path) {
   }
   LogWarning("unmounting {}, whose processes are gone", Quote(mount_point));
   ZENITH_RETURN_IF_ERROR(UnmountFileSystem(mount_point, mount->device_number));
-  return mount_point;
+  return true;
+}
+
+}  // namespace
+
+StatusOr<PreparedMountPoint> PrepareMountPoint(const std::string& path) {
+  for (int attempt_count = 0; attempt_count < kMaxPrepareAttemptCount; ++attempt_count) {
+    ZENITH_ASSIGN_OR_RETURN(std::string mount_point, GetCanonicalPath(path));
+    ZENITH_ASSIGN_OR_RETURN(FileDescriptor lock, LockMountPoint(mount_point));
+    // The path of a mount that another command has just detached reads as "/".
+    if (GetCanonicalPath(path).value_or("") != mount_point) continue;
+    ZENITH_ASSIGN_OR_RETURN(const bool has_unmounted, UnmountDeadMount(mount_point));
+    if (!has_unmounted) return PreparedMountPoint{std::move(mount_point), std::move(lock)};
+  }
+  return UnavailableError("cannot remove the dead mounts on {}; unmount them", Quote(path));
+}
+
+Status UnmountIfStacked(const std::string& mount_point) {
+  const std::optional<MountTable> table = ReadMountTable();
+  const MountInfo* top = table ? FindTopMount(*table, mount_point) : nullptr;
+  const MountInfo* parent = top != nullptr ? FindMountById(*table, top->parent_id) : nullptr;
+  if (parent == nullptr || !top->is_zenith() || !parent->is_zenith() ||
+      parent->mount_point != mount_point)
+    return OkStatus();
+  // Without MNT_FORCE, because both mounts may have one connection.
+  if (umount2(mount_point.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) != 0)
+    RunFusermountUnmount(mount_point).IgnoreError();
+  return MakeAlreadyMountedError(mount_point);
 }
 
 StatusOr<FileDescriptor> MountFileSystem(const std::string& mount_point,

@@ -27,9 +27,18 @@ struct KernelMountOptions {
   std::string selinux_context;
 };
 
-// Returns the canonical path of `path`, which must be a directory with no working Zenith mount on
-// it. A Zenith mount whose processes are all gone is unmounted.
-StatusOr<std::string> PrepareMountPoint(const std::string& path);
+struct PreparedMountPoint {
+  std::string canonical_path;
+  FileDescriptor lock;  // See LockMountPoint. Close it after mounting, and before forking.
+};
+
+// `path` must be a directory with no working Zenith mount on it. A Zenith mount whose processes are
+// all gone is unmounted.
+StatusOr<PreparedMountPoint> PrepareMountPoint(const std::string& path);
+
+// Call after mounting. If a command that does not share the lock has mounted too, unmounts the top
+// mount and returns kAlreadyExists.
+Status UnmountIfStacked(const std::string& mount_point);
 
 // Mounts read-only, nosuid and nodev, and returns the /dev/fuse descriptor. Uses fusermount3 if the
 // caller may not mount.
