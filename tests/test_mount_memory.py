@@ -20,6 +20,12 @@ def create_memory_cgroup():
     return create_cgroup("memory", LIMIT_BYTES)
 
 
+def read_memory_statistic(cgroup, *names):
+    """`names` are those of the statistic in each version of cgroups."""
+    fields = map(str.split, (cgroup / "memory.stat").read_text().splitlines())
+    return next(int(value) for name, value in fields if name in names)
+
+
 @pytest.fixture
 def limited_mount(cluster, tmp_path):
     if subprocess.check_output(["stat", "-f", "-c", "%T", tmp_path], text=True) == "tmpfs\n":
@@ -66,6 +72,15 @@ def test_jobs_that_read_more_than_the_limit(cluster, limited_mount):
                    limited_mount.path / "app", cluster.directory / "source1")
 
 
+def test_buffered_cache_writes_leave_most_of_the_limit_reclaimable(cluster, limited_mount):
+    """Version 1 of cgroups kills a process whose dirty pages fill the limit."""
+    files = {str(index): random.Random(index).randbytes(1 << 20) for index in range(64)}
+    limited_mount.wait_for_revision(cluster.publish(files, "/app")["revision"])
+    limited_mount.arguments.append("--no-direct-cache-writes")
+    run_zenith("prefetch", limited_mount.restart().path / "app")
+    assert read_memory_statistic(limited_mount.cgroup, "dirty", "file_dirty") < LIMIT_BYTES / 3
+
+
 @pytest.mark.skipif(Path("/sys/kernel/mm/lru_gen").exists(), reason="needs the two LRU lists")
 def test_preloaded_pages_are_active_so_that_reclaim_takes_older_ones_first(cluster, limited_mount):
     if len(os.sched_getaffinity(0)) < 2:
@@ -82,12 +97,9 @@ def test_preloaded_pages_are_active_so_that_reclaim_takes_older_ones_first(clust
         metrics = run_zenith("status", limited_mount.path, "--metrics").stdout
         return sum_metric(metrics, "zenith_mount_preloaded_bytes_total")
 
-    def get_active_bytes():
-        lines = (limited_mount.cgroup / "memory.stat").read_text().splitlines()
-        return int(dict(line.split() for line in lines)["active_file"])
-
     wait_until(lambda: get_preloaded_bytes() > 3 << 20)
-    wait_until(lambda: get_active_bytes() > get_preloaded_bytes() / 2)
+    wait_until(lambda: read_memory_statistic(limited_mount.cgroup, "active_file")
+               > get_preloaded_bytes() / 2)
 
 
 def test_lookups_of_absent_names_of_every_length(cluster, limited_mount):

@@ -99,6 +99,13 @@ Status WarmMount(CacheWarmer& warmer, const WarmingTarget& target, const std::st
   if (!target.only_profiles)
     ZENITH_RETURN_IF_ERROR(
         WarmCatalogs(fmt::format("{}/{}", mount_point, fmt::join(target.path, "/"))));
+  // A daemon before version 0.5.0 has neither this field nor the command.
+  if (before["cache"].contains("completed_check")) {
+    nlohmann::json request = {{"command", "store_metadata"},
+                              {"path", PercentEncode(FormatTreePath(target.path))}};
+    if (!target.only_profiles) request["recursive"] = true;
+    ZENITH_RETURN_IF_ERROR(SendControlRequest(mount_point, request).status());
+  }
   ZENITH_RETURN_IF_ERROR(WaitForCacheWrites(mount_point));
   ZENITH_ASSIGN_OR_RETURN(nlohmann::json after, FetchMountStatus(mount_point));
   if (after["restart_count"] == before["restart_count"]) return OkStatus();

@@ -190,6 +190,7 @@ class SiteProxy final : public Proxy {
       highest_revision = std::max(highest_revision, status.revision);
     }
     if (repository_names.size() > 1) highest_revision.reset();
+    const CacheCheckProgress checks = cache_.RequestCheck();
     const DiskCacheStatistics cache = cache_.GetStatistics();
     return MakeJsonResponse(
         200,
@@ -202,6 +203,9 @@ class SiteProxy final : public Proxy {
                        {"cache_objects", cache.entry_count},
                        {"cache_used_bytes", cache.used_bytes},
                        {"cache_evicted_bytes", cache.evicted_bytes},
+                       {"cache_removed_bytes", cache.removed_bytes},
+                       {"cache_requested_check", checks.requested_number},
+                       {"cache_completed_check", checks.completed_number},
                        {"cache_failed_writes", cache.failed_write_count},
                        {"cache_capacity_bytes", cache.capacity_bytes}}));
   }

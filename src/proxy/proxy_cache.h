@@ -16,6 +16,7 @@
 #include "base/thread_pool.h"
 #include "http/message.h"
 #include "store/disk_cache.h"
+#include "store/disk_cache_checker.h"
 
 namespace zenith {
 
@@ -43,6 +44,7 @@ class ProxyCache {
   Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
 
   DiskCacheStatistics GetStatistics() const { return disk_->GetStatistics(); }
+  CacheCheckProgress RequestCheck() const { return checker_.RequestCheck(); }
 
  private:
   static constexpr uint64_t kMemoryBytes = 128 * kMiB;
@@ -54,6 +56,7 @@ class ProxyCache {
   bool IsPurged(const Hash& hash);
 
   const std::unique_ptr<DiskCache> disk_;
+  mutable DiskCacheChecker checker_{*disk_};
   std::atomic<uint64_t> memory_only_count_ = 0;
   LogThrottle log_throttle_;
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};

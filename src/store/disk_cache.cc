@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "base/mutex.h"
 #include "base/status.h"
+#include "store/disk_cache_lock.h"
 #include "store/disk_cache_segment.h"
 
 namespace zenith {
@@ -57,7 +58,8 @@ class SegmentedCache final : public DiskCache {
   explicit SegmentedCache(DiskCacheOptions options) : options_(std::move(options)) {}
 
   Status Load() {
-    if (!options_.is_read_only) ZENITH_RETURN_IF_ERROR(LockDirectory());
+    if (!options_.is_read_only)
+      ZENITH_RETURN_IF_ERROR(directory_lock_.AcquireLock(options_.lock_timeout));
     ZENITH_ASSIGN_OR_RETURN(const std::vector<uint32_t> numbers,
                             CacheSegment::ListNumbers(*options_.file_system, options_.directory));
     const MutexLock write_lock(write_mutex_);
@@ -167,13 +169,21 @@ class SegmentedCache final : public DiskCache {
 
   bool ShrinkIfUnused(uint64_t max_bytes) override {
     const MutexLock write_lock(write_mutex_);
-    const auto lock = WaitForFileLock(GetLockPath(), {}, *options_.file_system);
+    const auto lock = WaitForFileLock(directory_lock_.GetPath(), {}, *options_.file_system);
     if (!lock.ok()) return false;
     while (GetStatistics().used_bytes > max_bytes && !segments_.empty()) {
       segments_.begin()->second.segment->RemoveFiles();
       EvictOldestSegment();
     }
     return true;
+  }
+
+  Status DropRemovedEntries() override {
+    const uint32_t max_number = last_segment_number_;
+    ZENITH_ASSIGN_OR_RETURN(const std::set<std::string> names, ListFileNames());
+    const MutexLock write_lock(write_mutex_);
+    DropRemovedSegments(names, max_number);
+    return OkStatus();
   }
 
   Status SyncNewestEntries() override {
@@ -199,19 +209,34 @@ class SegmentedCache final : public DiskCache {
     return location.entry.verified_until_seconds != 0 && !location.is_near_eviction;
   }
 
-  std::string GetLockPath() const { return options_.directory + "/cache.lock"; }
+  StatusOr<std::set<std::string>> ListFileNames() const {
+    const auto names = options_.file_system->ListDirectory(options_.directory);
+    if (absl::IsNotFound(names.status())) return std::set<std::string>();
+    ZENITH_RETURN_IF_ERROR(names.status());
+    return std::set<std::string>(names->begin(), names->end());
+  }
 
-  Status LockDirectory() {
-    ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
-    StatusOr<FileDescriptor> lock =
-        WaitForFileLock(GetLockPath(), options_.lock_timeout, *options_.file_system);
-    if (absl::IsFailedPrecondition(lock.status())) {
-      return FailedPreconditionError(
-          "cache directory {} is in use by another process; give each process its own",
-          options_.directory);
+  // `names` were listed after the segments up to `max_number` were opened.
+  void DropRemovedSegments(const std::set<std::string>& names, uint32_t max_number)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
+    std::vector<std::shared_ptr<CacheSegment>> removed_segments;
+    for (const auto& [number, slot] : segments_) {
+      if (number > max_number) break;
+      const CacheSegment::FileState state = slot.segment->GetFileState(names);
+      if (state != CacheSegment::FileState::kComplete) removed_segments.push_back(slot.segment);
+      if (state == CacheSegment::FileState::kIncomplete && !options_.is_read_only)
+        slot.segment->RemoveFiles();
     }
-    ZENITH_ASSIGN_OR_RETURN(directory_lock_, std::move(lock));
-    return OkStatus();
+    if (removed_segments.empty()) return;
+    const MutexLock lock(index_mutex_);
+    for (const auto& segment : removed_segments) {
+      statistics_.used_bytes -= segment->GetDiskBytes();
+      statistics_.removed_bytes += segment->GetDiskBytes();
+      segments_.erase(segment->number());
+    }
+    absl::erase_if(index_, [this](const auto& item) {
+      return !segments_.contains(item.second.segment_number);
+    });
   }
 
   // Counts as a use of the entry. In the result, `verified_until_seconds` is 0 unless it holds now.
@@ -275,7 +300,17 @@ class SegmentedCache final : public DiskCache {
       const MutexLock lock(index_mutex_);
       ++statistics_.failed_write_count;
     }
+    LimitDirtyBytes();
     return status;
+  }
+
+  // Flushes the oldest segments, which the kernel has most likely written already.
+  void LimitDirtyBytes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
+    uint64_t dirty_bytes = 0;
+    for (auto slot = segments_.rbegin(); slot != segments_.rend(); ++slot) {
+      dirty_bytes += slot->second.segment->dirty_bytes();
+      if (dirty_bytes > options_.max_dirty_bytes) slot->second.segment->FlushData();
+    }
   }
 
   Status Append(CacheAppend append) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
@@ -290,7 +325,7 @@ class SegmentedCache final : public DiskCache {
     unchecked_bytes_ += required_bytes;
     if (NeedsNewSegment(append.size)) {
       // Somebody may have emptied the cache by removing its directory.
-      ZENITH_RETURN_IF_ERROR(options_.file_system->CreateDirectories(options_.directory));
+      ZENITH_RETURN_IF_ERROR(directory_lock_.AcquireLock(/*timeout=*/{}));
       ZENITH_RETURN_IF_ERROR(OpenSegment(last_segment_number_ + 1));
     }
     CacheSegment& segment = *segments_.rbegin()->second.segment;
@@ -315,11 +350,12 @@ class SegmentedCache final : public DiskCache {
   }
 
   bool NeedsNewSegment(uint64_t entry_size) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
-    if (segments_.empty()) return true;
+    if (!segments_.contains(last_segment_number_)) return true;  // The others are sealed.
     const uint64_t limit = GetMaxSegmentBytes();
     const CacheSegment& newest = *segments_.rbegin()->second.segment;
     return (newest.data_bytes() > 0 && newest.data_bytes() + entry_size > limit) ||
-           newest.record_count() > options_.max_entries / 16;
+           newest.record_count() > options_.max_entries / 16 || newest.IsUnlinked() ||
+           newest.IsTruncated();
   }
 
   Status OpenSegment(uint32_t number) ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
@@ -382,11 +418,11 @@ class SegmentedCache final : public DiskCache {
   }
 
   const DiskCacheOptions options_;
-  FileDescriptor directory_lock_;
+  DiskCacheLock directory_lock_{*options_.file_system, options_.directory};
 
   // Serializes appends, as the kernel would for one file. Acquired before `index_mutex_`.
   Mutex write_mutex_;
-  uint32_t last_segment_number_ ABSL_GUARDED_BY(write_mutex_) = 0;
+  std::atomic<uint32_t> last_segment_number_ = 0;               // Changed only with `write_mutex_`.
   uint64_t unchecked_bytes_ ABSL_GUARDED_BY(write_mutex_) = 0;  // Appended since UpdateCapacity.
   uint64_t space_check_interval_bytes_ ABSL_GUARDED_BY(write_mutex_) = kMinSpaceCheckIntervalBytes;
 

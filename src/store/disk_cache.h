@@ -13,6 +13,7 @@
 #include "absl/status/statusor.h"
 #include "base/file_system.h"
 #include "base/hash.h"
+#include "base/resource_limits.h"
 #include "format/object_ref.h"
 #include "store/hash_prefix.h"
 
@@ -25,6 +26,9 @@ struct DiskCacheOptions {
   uint64_t min_free_bytes = uint64_t{1} << 30;
   // Bounds the index in memory, which takes 38 to 76 bytes per entry.
   uint64_t max_entries = 1'750'000;
+  // A write waits for the disk while more than this is only in the page cache. Version 1 of cgroups
+  // does not throttle writers, and kills a process whose dirty pages fill its limit.
+  uint64_t max_dirty_bytes = ReadMemoryLimit() / 8;
   // How long Open waits for another process, such as one that is exiting, to release the directory.
   std::chrono::milliseconds lock_timeout{5'000};
   // Opens the entries that exist now, without the lock. Only ShrinkIfUnused changes files.
@@ -63,13 +67,14 @@ struct DiskCacheStatistics {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less free space.
   uint64_t evicted_bytes = 0;
+  uint64_t removed_bytes = 0;  // By other processes.
   uint64_t corrupt_entry_count = 0;
   uint64_t failed_write_count = 0;
 };
 
 // Entries are appended to a few hundred segment files, so an insert creates no file and a hit opens
 // none. The oldest segment is evicted whole; an entry that is read shortly before is copied to the
-// newest. No write is synced: a crash may lose or corrupt entries, which verification then drops.
+// newest. A crash may lose or corrupt entries, which verification then drops.
 //
 // Thread-safe. One process writes to a directory at a time.
 class DiskCache {
@@ -112,6 +117,10 @@ class DiskCache {
   // For a read-only cache: deletes the oldest segments until at most `max_bytes` remain. Returns
   // false, and deletes nothing, if a process has the directory open for writing.
   virtual bool ShrinkIfUnused(uint64_t /*max_bytes*/) { return false; }
+
+  // Drops the entries whose files another process has removed, moved or truncated, and closes those
+  // files, which frees their space. Waits for the disk.
+  virtual absl::Status DropRemovedEntries() { return absl::OkStatus(); }
 
   // Makes the entries of the two newest segments durable, which includes the last writes.
   virtual absl::Status SyncNewestEntries() { return absl::OkStatus(); }

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 #include <cstring>
-#include <set>
+#include <utility>
 
 #include "absl/hash/hash.h"
 #include "base/text.h"
@@ -179,6 +179,7 @@ StatusOr<CacheSegment::DataRange> CacheSegment::WriteBuffered(const CacheAppend&
   for (const std::string_view part : append.parts) {
     ZENITH_RETURN_IF_ERROR(data_->WriteAt(range.end_offset, part));
     range.end_offset += part.size();
+    dirty_bytes_ += part.size();
   }
   return range;
 }
@@ -226,6 +227,25 @@ Status CacheSegment::Sync() {
     ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(GetParentPath(path_prefix_)));
   is_name_durable_ = true;
   return OkStatus();
+}
+
+void CacheSegment::FlushData() {
+  // A failed writeback also leaves the pages clean, and verification drops their entries.
+  if (std::exchange(dirty_bytes_, 0) > 0) data_->Sync().IgnoreError();
+}
+
+CacheSegment::FileState CacheSegment::GetFileState(const std::set<std::string>& names) const {
+  const std::string name_prefix = path_prefix_.substr(path_prefix_.rfind('/') + 1);
+  const bool has_data_name = names.contains(name_prefix + kDataSuffix);
+  if (IsUnlinked()) return has_data_name ? FileState::kReplaced : FileState::kIncomplete;
+  const bool is_complete =
+      has_data_name && names.contains(name_prefix + kIndexSuffix) && !IsTruncated();
+  return is_complete ? FileState::kComplete : FileState::kIncomplete;
+}
+
+bool CacheSegment::IsUnlinked() const {
+  struct stat attributes {};
+  return fstat(descriptor(), &attributes) == 0 && attributes.st_nlink == 0;
 }
 
 void CacheSegment::RemoveFiles() {

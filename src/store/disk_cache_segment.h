@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,13 @@ struct CacheAppend {
 // Callers serialize the rest.
 class CacheSegment {
  public:
+  // What other processes have done to the files.
+  enum class FileState {
+    kComplete,
+    kIncomplete,  // A file is removed, moved or truncated.
+    kReplaced,    // Another process's file has the name.
+  };
+
   // Allows for the last, partial filesystem blocks of both files.
   static constexpr uint64_t kOverheadBytes = 8192;
 
@@ -64,11 +72,19 @@ class CacheSegment {
   // Makes the entries durable. Thread-safe.
   Status Sync();
 
+  // Writes the buffered data to the disk, so that the kernel can reclaim its pages.
+  void FlushData();
+
   // Releases the descriptors that only Append needs.
   void Seal() {
     index_.reset();
     direct_data_.reset();
   }
+
+  // `names` is a listing of the directory that began after Open.
+  FileState GetFileState(const std::set<std::string>& names) const;
+  bool IsUnlinked() const;
+  bool IsTruncated() const { return data_->GetSize().value_or(data_bytes_) < data_bytes_; }
 
   // The data stays readable until this object is destroyed.
   void RemoveFiles();
@@ -89,6 +105,8 @@ class CacheSegment {
   uint32_t number() const { return number_; }
   int descriptor() const { return data_->descriptor(); }
   uint64_t data_bytes() const { return data_bytes_; }
+  // Written through the page cache since FlushData.
+  uint64_t dirty_bytes() const { return dirty_bytes_; }
   uint64_t record_count() const { return record_count_; }
 
  private:
@@ -115,6 +133,7 @@ class CacheSegment {
   std::atomic<bool> is_name_durable_ = false;
   bool has_direct_write_failed_ = false;
   uint64_t data_bytes_ = 0;
+  uint64_t dirty_bytes_ = 0;
   uint64_t record_count_ = 0;
   std::atomic<uint64_t> attribute_digest_{0};
 };

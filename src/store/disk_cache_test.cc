@@ -170,6 +170,61 @@ TEST_F(DiskCacheTest, DirectWriteAfterRemovalOfTheFilesStaysReadable) {
   EXPECT_EQ(cache_->Get(MakeHash(1)), content);
 }
 
+TEST_F(DiskCacheTest, BoundsTheBytesThatAreNotOnTheDisk) {
+  options_.max_bytes = 16 * kMiB;
+  uint64_t number = 0;
+  for (const uint64_t max_dirty_count : {5, 250}) {  // Less than a segment, and several segments.
+    options_.max_dirty_bytes = max_dirty_count * 10'010;
+    Reopen();
+    std::map<std::string, uint64_t> dirty_counts;
+    file_system_.SetFaultHook([&](std::string_view operation, const std::string& path) {
+      if (operation == "write" && path.ends_with("-data")) ++dirty_counts[path];
+      if (operation == "sync") dirty_counts.erase(path);
+      return OkStatus();
+    });
+    uint64_t peak_count = 0;
+    for (const uint64_t end = number + 600; number < end; ++number) {
+      PutRange(number, number + 1);
+      uint64_t total_count = 0;
+      for (const auto& [path, count] : dirty_counts) total_count += count;
+      peak_count = std::max(peak_count, total_count);
+    }
+    file_system_.SetFaultHook(nullptr);
+    EXPECT_EQ(peak_count, max_dirty_count);
+  }
+}
+
+TEST_F(DiskCacheTest, DropsOnlyTheSegmentsWhoseFilesAreIncomplete) {
+  PutRange(0, 50);  // 13 entries in each segment.
+  fs::remove(options_.directory + "/0000000001.cache-index");
+  fs::resize_file(options_.directory + "/0000000002.cache-data", 0);
+  fs::remove(options_.directory + "/0000000004.cache-data");
+  ASSERT_OK(cache_->DropRemovedEntries());
+  EXPECT_EQ(cache_->GetStatistics().entry_count, 13);
+  EXPECT_EQ(ListFiles().size(), 3);
+  PutRange(0, 50);
+  Reopen();
+  EXPECT_EQ(cache_->GetStatistics().entry_count, 50);
+}
+
+TEST_F(DiskCacheTest, WritesToAnEmptiedDirectoryOnlyWithANewLock) {
+  options_.file_system = &GetRealFileSystem();  // `file_system_` keeps a hard link to each file.
+  Reopen();
+  PutRange(0, 1);
+  fs::remove_all(options_.directory);
+  ASSERT_OK_AND_ASSIGN(auto other_cache, DiskCache::Open(options_));
+  ASSERT_OK(other_cache->Put(MakeHash(2), MakeContent(2)));
+  ASSERT_OK(cache_->DropRemovedEntries());
+  EXPECT_FALSE(cache_->Contains(MakeHash(0)));
+  EXPECT_THAT(cache_->Put(MakeHash(1), MakeContent(1)),
+              HasError(StatusCode::kFailedPrecondition, "in use"));
+  other_cache.reset();
+  PutRange(0, 2);
+  EXPECT_THAT(DiskCache::Open(options_), HasError(StatusCode::kFailedPrecondition, "in use"));
+  Reopen();
+  EXPECT_EQ(cache_->GetStatistics().entry_count, 3);
+}
+
 TEST_F(DiskCacheTest, NoticesModificationWhileOpen) {
   PutRange(0, 2);
   const fs::path path = options_.directory + "/0000000001.cache-data";

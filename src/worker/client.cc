@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "fetch/peer_fetcher.h"
 #include "worker/client_status.h"
+#include "worker/content/catalog_storage.h"
 #include "worker/content/file_reader.h"
 #include "worker/content/memory_budget.h"
 #include "worker/content/worker_cache.h"
@@ -121,6 +122,13 @@ class ClientImpl final : public Client {
         catalogs_.MakeReader(loads).GetExtents(*read.entry, read.offset, read.length));
     return blocks_.TryStoreBlocks(ListBlocks(extents), loads);
   }
+  Status StoreMetadata(const ObjectRef& root, const TreePath& path, bool is_recursive,
+                       const std::function<bool()>& is_cancelled) override {
+    const TreeReader reader = MakeStoringReader(catalogs_, blocks_, is_cancelled);
+    ZENITH_RETURN_IF_ERROR(LoadCatalogs(reader, root, path, is_recursive));
+    ZENITH_RETURN_IF_ERROR(tracker_.RestoreRecord());
+    return tag_follower_.RestoreRecord(reader);
+  }
   Duration GetPinnedRetryTime() const override {
     const FetcherOptions& fetch = options_.fetch;
     return fetch.pinned_timeout > fetch.timeout ? fetch.pinned_timeout : Duration::zero();
@@ -143,8 +151,9 @@ class ClientImpl final : public Client {
     return tag_follower_.CheckCacheRecord();
   }
   nlohmann::json GetStatus() const override {
-    return FormatClientStatus({options_, tracker_, *fetcher_, *disk_, writer_.GetStatistics(),
-                               files_.counters(), *errors_, io_errors_.value()});
+    return FormatClientStatus({options_, tracker_, *fetcher_, *disk_, cache_checker_.RequestCheck(),
+                               writer_.GetStatistics(), files_.counters(), *errors_,
+                               io_errors_.value()});
   }
   void Stop() override {
     executor_.Stop();
@@ -170,6 +179,7 @@ class ClientImpl final : public Client {
   InstanceCounter io_errors_{"zenith_client_io_errors_total", "Errors returned to programs."};
   const std::shared_ptr<CatalogCache> catalog_cache_ =
       std::make_shared<CatalogCache>(GetShareBytes(kCatalogMemory));
+  mutable DiskCacheChecker cache_checker_{*disk_};
   CacheWriter writer_{*disk_, *catalog_cache_, *errors_};
   BlockStore blocks_{*fetcher_, *disk_, writer_, *errors_, options_.fetch.timeout};
   ThreadPool prefetch_pool_{"prefetch", kMaxPrefetchThreads, kMaxQueuedPrefetchTasks};

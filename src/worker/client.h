@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/tree_reader.h"
+#include "format/path.h"
 #include "worker/client_options.h"
 #include "worker/content/load_context.h"
 #include "worker/prefetch/access_observer.h"
@@ -94,6 +95,13 @@ class Client {
   // false if the call must be repeated because too many writes are waiting.
   virtual StatusOr<bool> TryStoreBlocks(const Access& /*read*/, LoadContext& /*loads*/) {
     return true;
+  }
+  // Likewise for what else a new mount needs to reach `path` below `root` in an outage: the records
+  // of its revision, and the catalogs of LoadCatalogs. Blocks.
+  virtual Status StoreMetadata(const ObjectRef& /*root*/, const TreePath& /*path*/,
+                               bool /*is_recursive*/,
+                               const std::function<bool()>& /*is_cancelled*/) {
+    return OkStatus();
   }
 
   // How long the reads of a pinned job are repeated while no source answers.

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "store/disk_cache_checker.h"
 #include "worker/content/file_reader.h"
 #include "worker/revision/revision_tracker.h"
 
@@ -13,6 +14,7 @@ struct ClientState {
   const RevisionTracker& tracker;
   Fetcher& fetcher;
   const DiskCache& disk;
+  CacheCheckProgress checks;
   CacheWriterStatistics writes;
   const ReadCounters& reads;
   const ErrorLog& errors;

@@ -63,6 +63,12 @@ class LayeredCache final : public DiskCache {
     return layers_.empty() ? std::nullopt : layers_.front()->FindVerified(hash);
   }
 
+  Status DropRemovedEntries() override {
+    Status status;
+    for (const auto& layer : layers_) status.Update(layer->DropRemovedEntries());
+    return status;
+  }
+
   Status SyncNewestEntries() override {
     return layers_.empty() ? OkStatus() : layers_.front()->SyncNewestEntries();
   }

@@ -179,8 +179,7 @@ Status StartBroker(const DaemonProcess& process, const BrokerOptions& options) {
     if (fork_process() == 0) broker.Run(broker_end.get());
     _exit(EXIT_SUCCESS);
   }
-  if (!WaitForSuccessfulExit(pid))
-    return MakeThreadShortageError();
+  if (!WaitForSuccessfulExit(pid)) return MakeThreadShortageError();
   close(process.argument_descriptor());  // Whoever can write to it runs commands as the supervisor.
   ConnectToBroker(std::move(daemon_end),
                   std::bind_front(HandleBrokerExit, process.supervisor_pid()));

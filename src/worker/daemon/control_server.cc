@@ -88,7 +88,8 @@ bool ControlServer::MayWaitForNetwork(const Request& request) {
   if (message.reply_id != 0) return false;
   const nlohmann::json command = ParseCommand(message);
   return command.contains("tag") || command.contains("revision") ||
-         GetStringField(command, "command") == "switch";
+         GetStringField(command, "command") == "switch" ||
+         GetStringField(command, "command") == "store_metadata";
 }
 
 void ControlServer::HandleRequest(const Request& request, const Node& node,
@@ -123,6 +124,15 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   const std::string name = GetStringField(command, "command");
   if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
+  if (name == "store_metadata") {
+    ZENITH_ASSIGN_OR_RETURN(
+        const TreePath path,
+        ParseTreePath(PercentDecode(GetStringField(command, "path")).value_or("/")));
+    ZENITH_RETURN_IF_ERROR(
+        context_.client().StoreMetadata(node.revision.root, path, command.contains("recursive"),
+                                        [&] { return cancellation.IsCancelled(); }));
+    return nlohmann::json::object();
+  }
   if (name == "pin") return PinRevision(command, node, caller.uid);
   if (const auto number = command.find("number");
       name == "expect" && number != command.end() && number->is_number_unsigned()) {

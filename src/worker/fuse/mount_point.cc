@@ -23,8 +23,8 @@
 #include "base/process.h"
 #include "base/text.h"
 #include "worker/fuse/abandoned_mount.h"
-#include "worker/fuse/mount_table.h"
 #include "worker/fuse/mount_point_lock.h"
+#include "worker/fuse/mount_table.h"
 
 namespace zenith {
 namespace {

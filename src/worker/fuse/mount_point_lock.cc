@@ -62,8 +62,9 @@ StatusOr<FileDescriptor> LockMountPoint(const std::string& mount_point) {
     // The holder accepts no connection, and closing its socket resets them.
     pollfd reset_event = {descriptor.get(), POLLIN, 0};
     if (TEMP_FAILURE_RETRY(poll(&reset_event, 1, kTrustedHolderTimeoutMs)) == 0) {
-      return DeadlineExceededError("process {} has been mounting {} for {} s; end it, and try again",
-                                   *holder_pid, Quote(mount_point), kTrustedHolderTimeoutMs / 1000);
+      return DeadlineExceededError(
+          "process {} has been mounting {} for {} s; end it, and try again", *holder_pid,
+          Quote(mount_point), kTrustedHolderTimeoutMs / 1000);
     }
     start_time = GetMonotonicTime();
   }

@@ -12,6 +12,7 @@ namespace zenith {
 namespace {
 
 constexpr std::chrono::seconds kStatusTimeout{3};
+constexpr std::chrono::seconds kCheckTimeout{30};
 constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 // A cache evicts up to a sixteenth of its capacity at once, and also holds the catalogs.
 constexpr uint64_t kUsablePercent = 90;
@@ -22,8 +23,29 @@ CacheUsage ParseUsage(std::string description, const nlohmann::json& status,
     const auto found = status.find(key_prefix + key);
     return found != status.end() && found->is_number_unsigned() ? found->get<uint64_t>() : 0;
   };
-  return {std::move(description), get_number("capacity_bytes"), get_number("used_bytes"),
-          get_number("evicted_bytes"), get_number("failed_writes")};
+  return {std::move(description),
+          get_number("capacity_bytes"),
+          get_number("used_bytes"),
+          get_number("evicted_bytes"),
+          get_number("failed_writes"),
+          get_number("removed_bytes"),
+          {get_number("requested_check"), get_number("completed_check")}};
+}
+
+// Each status request makes the cache check its files. Returns the usage after that check.
+StatusOr<CacheUsage> FetchCheckedUsage(const std::function<StatusOr<CacheUsage>()>& fetch_usage) {
+  StatusOr<CacheUsage> usage;
+  uint64_t check_number = UINT64_MAX;
+  const auto is_checked = [&] {
+    usage = fetch_usage();
+    if (!usage.ok()) return true;
+    // The number decreases if the process restarts.
+    check_number = std::min(check_number, usage->checks.requested_number);
+    return usage->checks.completed_number >= check_number;
+  };
+  if (PollUntil(is_checked, kCheckTimeout)) return usage;
+  return DeadlineExceededError("{} could not check its cache files in {} s; see its log",
+                               usage->description, kCheckTimeout.count());
 }
 
 // Adds up what each cache would store. Its memory is bounded by their capacities. Thread-safe.
@@ -73,14 +95,22 @@ StatusOr<CacheUsages> FetchCacheUsages(const SourceSelector& sources,
   for (int proxy = 0; proxy < sources.proxy_count(); ++proxy) {
     if (!sources.IsZenithProxy(proxy) || !sources.IsProxyHealthy(proxy)) continue;
     const std::string& url = sources.proxy_url(proxy);
-    ZENITH_ASSIGN_OR_RETURN(const auto statuses, FetchServerStatuses({url}, kStatusTimeout));
-    if (statuses.front().contains("cache_capacity_bytes")) {
-      caches[proxy] = ParseUsage("proxy " + url, statuses.front(), "cache_");
-    }
+    const auto fetch_usage = [&]() -> StatusOr<CacheUsage> {
+      ZENITH_ASSIGN_OR_RETURN(const auto statuses, FetchServerStatuses({url}, kStatusTimeout));
+      if (!statuses.front().contains("cache_capacity_bytes"))
+        return NotFoundError("proxy {} reports no cache", url);
+      return ParseUsage("proxy " + url, statuses.front(), "cache_");
+    };
+    StatusOr<CacheUsage> usage = FetchCheckedUsage(fetch_usage);
+    if (absl::IsNotFound(usage.status())) continue;
+    ZENITH_ASSIGN_OR_RETURN(caches[proxy], std::move(usage));
   }
   if (!mount_point.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(nlohmann::json status, FetchMountStatus(mount_point));
-    caches[kWorkerCache] = ParseUsage("the mount " + Quote(mount_point), status["cache"], "");
+    const auto fetch_usage = [&]() -> StatusOr<CacheUsage> {
+      ZENITH_ASSIGN_OR_RETURN(nlohmann::json status, FetchMountStatus(mount_point));
+      return ParseUsage("the mount " + Quote(mount_point), status["cache"], "");
+    };
+    ZENITH_ASSIGN_OR_RETURN(caches[kWorkerCache], FetchCheckedUsage(fetch_usage));
   }
   return caches;
 }
@@ -113,6 +143,10 @@ Status CheckDataWasRetained(const CacheUsages& before, const CacheUsages& after)
       return ResourceExhaustedError("{} could not write {} entries to its cache; see its log",
                                     usage.description,
                                     usage.failed_write_count - initial.failed_write_count);
+    }
+    if (usage.removed_bytes > initial.removed_bytes) {
+      return ResourceExhaustedError("another process has removed cache files of {}; try again",
+                                    usage.description);
     }
     // A cache evicts in the order of writing.
     if (usage.evicted_bytes > initial.evicted_bytes + initial.used_bytes) {

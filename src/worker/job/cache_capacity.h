@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "store/disk_cache_checker.h"
 #include "worker/job/warming_target.h"
 
 namespace zenith {
@@ -14,6 +15,8 @@ struct CacheUsage {
   uint64_t used_bytes = 0;
   uint64_t evicted_bytes = 0;
   uint64_t failed_write_count = 0;
+  uint64_t removed_bytes = 0;
+  CacheCheckProgress checks;
 };
 
 // By proxy index, or kWorkerCache.
@@ -21,7 +24,7 @@ using CacheUsages = std::map<int, CacheUsage>;
 inline constexpr int kWorkerCache = kDirect - 1;
 
 // Asks the Zenith proxies of `sources`, and the mount at `mount_point` unless that is empty. Other
-// proxies, and those that do not answer, are omitted.
+// proxies, and those that do not answer, are omitted. Each cache first checks for removed files.
 StatusOr<CacheUsages> FetchCacheUsages(const SourceSelector& sources,
                                        const std::string& mount_point);
 

@@ -279,6 +279,12 @@ StatusOr<uint64_t> RevisionTracker::LoadRecordedNumber() {
   return record ? record->manifest.revision : 0;
 }
 
+Status RevisionTracker::RestoreRecord() {
+  const MutexLock lock(adoption_mutex_);
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<VerifiedManifest> record, trust_store_.Load());
+  return record ? OkStatus() : MakeCacheWrite(*GetManifest())();
+}
+
 std::optional<MonotonicTime> RevisionTracker::GetLastContactTime() const {
   const MutexLock lock(mutex_);
   return last_contact_time_;

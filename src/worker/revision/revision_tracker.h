@@ -39,6 +39,8 @@ class RevisionTracker {
   Revision GetRevision() const;
   // Returns the highest number in the cache directory, which other mounts may share. Blocks.
   StatusOr<uint64_t> LoadRecordedNumber();
+  // Records the adopted manifest if the cache has lost its record. Blocks.
+  Status RestoreRecord();
   // When a replica last sent a trusted manifest; never, if the client has been offline throughout.
   std::optional<MonotonicTime> GetLastContactTime() const;
   // True if that was within the manifest lifetime.

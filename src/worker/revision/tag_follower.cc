@@ -92,6 +92,23 @@ StatusOr<uint64_t> TagFollower::LoadRecordedNumber() const {
   return numbers.empty() ? 0 : std::ranges::max(numbers);
 }
 
+Status TagFollower::RestoreRecord(const TreeReader& reader) {
+  const MutexLock update_lock(update_mutex_);
+  MutexLock lock(mutex_);
+  const ManifestPtr manifest = recorded_manifest_;
+  const uint64_t number = recorded_number_;
+  lock.unlock();
+  if (manifest == nullptr) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t stored_number, LoadRecordedNumber());
+  Status status = LookUpRevision(reader, manifest->manifest, number).status();
+  if (stored_number != 0) return OkStatus();
+  if (status.ok()) return SaveRecord(*manifest, number);
+  // Garbage collection may have removed the index of `manifest`.
+  const ManifestPtr adopted = tracker_.GetManifest();
+  ZENITH_ASSIGN_OR_RETURN(const Revision listed, LookUpRevision(reader, adopted->manifest, number));
+  return listed == GetRevision() && !FindVoidedRevision() ? SaveRecord(*adopted, number) : status;
+}
+
 Status TagFollower::UpdateRoot() {
   const ManifestPtr manifest = tracker_.GetManifest();
   const Revision followed = GetRevision();

@@ -34,6 +34,9 @@ class TagFollower {
   Status ApplyStep(const Step& step);
   // Returns the highest number that a mount of the cache directory has followed the tag to.
   StatusOr<uint64_t> LoadRecordedNumber() const;
+  // Loads the index catalogs that Start needs with `reader`, and writes the record if the cache has
+  // lost it. Blocks.
+  Status RestoreRecord(const TreeReader& reader);
 
   Revision GetRevision() const;
   // True until an Update has succeeded for the adopted manifest.
