@@ -104,7 +104,7 @@ def test_transaction_on_a_mount_through_fusermount_keeps_owners(run_script, clus
         TMPDIR=. $AS_USER ./zenith transaction {cluster.origin.url} mount/tree --key key \\
             --keep-modes -- sh -ec '
             cd mount/tree; echo more >>file; umask 077; echo own >new
-            if echo more >>private; then exit 1; fi' >&2
+            if cat private; then exit 1; fi' >&2
         $AS_USER ./zenith switch mount >&2
         $AS_USER sh -ec 'cd mount/tree; stat -c "%n %u %a %s" file private new; cat new'
     """)

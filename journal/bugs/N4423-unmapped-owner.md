@@ -15,8 +15,12 @@ return.
 
 ## Fix
 
-None is possible: every reply shows either a mapped ID or the overflow ID, and neither is the published one. The README lists it under
+None is possible in a user namespace:
+every reply shows either a mapped ID or the overflow ID, and neither is the published one. The README lists it under
 Limits.
+
+A mount through `fusermount3` also showed its user as every owner, although it is in no user namespace. It now shows the published owners,
+so private modes apply to its user, as on root's mount. That includes the base of a transaction.
 
 ## Failed attempts
 
@@ -28,4 +32,5 @@ None.
 
 ## Tests
 
-None, because no implementation can pass one.
+`test_ordinary_user_mounts_through_fusermount` and `test_transaction_on_a_mount_through_fusermount_keeps_owners`. No implementation can pass
+one for a user namespace.
