@@ -1,9 +1,9 @@
 # The set-user-ID launcher, the Slurm plugin and the HTCondor wrapper. The launcher and the plugin
 # run with privileges, so they link nothing but the standard library.
 
-set(mount_sources src/pin/inner_mount_check.cc src/pin/mount_calls.cc src/pin/mount_info.cc
-                  src/pin/mount_isolation.cc src/pin/pin_verification.cc src/pin/pins.cc
-                  src/pin/revision_mount.cc)
+set(mount_sources src/pin/caller_check.cc src/pin/inner_mount_check.cc src/pin/mount_calls.cc
+                  src/pin/mount_info.cc src/pin/mount_isolation.cc src/pin/pin_verification.cc
+                  src/pin/pins.cc src/pin/revision_mount.cc)
 add_executable(zenith-launcher src/launcher/main.cc ${mount_sources})
 target_link_options(zenith-launcher PRIVATE -static)
 file(GLOB slurm_sources CONFIGURE_DEPENDS src/slurm/*.cc)

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import wait_until
+from harness.worker_node import AS_USER
 from test_automount import pytestmark  # noqa: F401
 from test_pinned_jobs import publish_file, start_job
 
@@ -54,3 +55,18 @@ def test_entry_is_pinned_in_every_form_of_map_file_and_refused_in_a_program_map(
         assert job.run("cat /mnt/program/sw/app/file").startswith("cat: ")
         assert "jobs cannot be pinned" in node.run("cat automount.log")
         assert job.run("ls /mnt/program/data/passwd") == "/mnt/program/data/passwd"
+
+
+def test_entries_that_no_map_file_names_at_the_job_s_start_are_refused_to_it(node):
+    start_automounter(node, ["/mnt/program /etc/auto.program", "/mnt/home /etc/auto.home"], {
+        "auto.program": "#!/bin/sh\necho :/mnt/sw/app",
+        "auto.home": "etc :/etc",
+        "auto.added": "app :/mnt/sw/app\nsw -fstype=zenith,{options} {url}",
+    })
+    with start_job(node, AS_USER, "--all") as job:
+        publish_file(node, "two")
+        node.run("cat /etc/auto.added >>/etc/auto.home")
+        for directory in ("program/app", "home/app", "home/sw/app"):
+            assert job.run(f"cat /mnt/{directory}/file").endswith("Input/output error")
+            assert node.run(f"cat /mnt/{directory}/file") == "two"
+        assert job.run("cat /mnt/sw/app/file; ls /mnt/home/etc/hosts") == "one /mnt/home/etc/hosts"

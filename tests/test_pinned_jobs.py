@@ -187,11 +187,14 @@ def test_job_is_refused_if_the_source_of_an_on_demand_bind_entry_hangs(node, arg
     assert "no job can start" in output and "did not answer within 1 s" in output
 
 
-def test_job_needs_no_namespace_on_a_machine_without_mounts(node):
+def test_job_without_a_namespace_is_refused_on_a_machine_without_mounts(node):
     # The kernel refuses user namespaces inside a chroot.
     node.run("umount /mnt/sw; mkdir /mnt/root; mount --rbind / /mnt/root")
-    job = "chroot /mnt/root $AS_USER --no-new-privs zenith run --all -- echo started"
-    assert node.run(job) == "started"
+    job = "chroot /mnt/root $AS_USER --no-new-privs zenith run --all -- touch /mnt/shared/started"
+    output = node.run(job, expected_exit_code=1)
+    assert "no job can start, because a job without a mount namespace" in output
+    assert "set-user-ID launcher" in output and "/etc/zenith/no-job-pinning" in output
+    assert not (node.shared_directory / "started").exists()
 
 
 def test_failed_lookup_keeps_the_site_s_mount_in_a_job_that_started_in_an_outage(node):

@@ -335,13 +335,15 @@ def test_job_gets_the_live_revision_if_the_newest_conflicts_with_the_site_s_moun
     assert login.run("sinfo --noheader --states drain --format %N") == ""
 
 
-def test_node_without_cap_sys_admin_runs_jobs_until_it_has_a_mount(nodes):
+def test_node_without_cap_sys_admin_runs_jobs_only_if_pinning_is_turned_off(nodes):
     login, first, _ = nodes
     first.run(f"umount /mnt/sw\n{STOP_SLURMD}\nsetpriv --bounding-set -sys_admin slurmd -N first")
     job = "$AS_USER srun --quiet -w first echo started"
+    first.run("mkdir -p /etc/zenith; touch /etc/zenith/no-job-pinning")
     assert login.run(job) == "started"
-    first.mount_repository()
-    assert "CAP_SYS_ADMIN" in login.run(job, expected_exit_code=1)
+    first.run("rm /etc/zenith/no-job-pinning")
+    output = login.run(job, expected_exit_code=1)
+    assert "lacks CAP_SYS_ADMIN; grant it, or create /etc/zenith/no-job-pinning" in output
     wait_until(lambda: login.run("sinfo --noheader --nodes first --format %t") == "drain")
 
 

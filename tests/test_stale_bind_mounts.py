@@ -208,16 +208,47 @@ def test_fuse_overlay_is_found_under_any_name_of_its_mount_point(start_worker_no
     assert '"/mnt/app" is unavailable: it is an overlay' in output
 
 
-def test_job_starts_beside_an_unrelated_overlay_whose_layer_hangs(start_worker_node):
-    output = start_worker_node().run("""
+@pytest.mark.parametrize("lower_directory", ["app", "/run/site"], ids=["live", "unrelated"])
+def test_job_is_refused_while_a_layer_of_an_overlay_hangs(start_worker_node, lower_directory):
+    node = start_worker_node()
+    job = "zenith run --all --timeout 100s -- cat /mnt/sw/app/file"
+    output = node.run(f"""
         mkdir -m 700 /run/private; mkdir /run/private/hung /run/site /run/export /mnt/project
         fuse-overlayfs -o lowerdir=/run/export /run/private/hung >/dev/null 2>&1
-        mount -t overlay overlay /mnt/project -o lowerdir=/run/site:/run/private/hung
+        cd /mnt/sw
+        mount -t overlay overlay /mnt/project -o lowerdir=/run/private/hung:{lower_directory}
         pid=$(pidof fuse-overlayfs); trap "kill -CONT $pid" EXIT; kill -STOP $pid
         until grep -q '^State:.T' /proc/$pid/status; do sleep 0.05; done
-        zenith run --all --timeout 100s -- cat /mnt/sw/app/file
-    """)
-    assert '"/mnt/project" did not answer' in output and output.endswith(" one")
+        cd /; {job}
+    """, expected_exit_code=1)
+    assert 'no job can start, because "/mnt/project" is unavailable' in output
+    assert "did not answer" in output and output.endswith("repair its layers, or unmount it")
+    if lower_directory == "app":
+        assert "an overlay of the live directory" in node.run(job, expected_exit_code=1)
+    else:
+        assert node.run(job) == "one"
+
+
+def test_job_is_refused_beside_an_overlay_with_a_dead_layer(start_worker_node):
+    output = start_worker_node().run("""
+        mkdir -m 700 /run/private; mkdir /run/private/dead /run/site /run/export /mnt/project
+        fuse-overlayfs -o lowerdir=/run/export /run/private/dead >/dev/null 2>&1
+        cd /mnt/sw
+        mount -t overlay overlay /mnt/project -o lowerdir=/run/site:/run/private/dead:app
+        umount --force /run/private/dead
+        zenith run --all -- true
+    """, expected_exit_code=1)
+    assert "may have a layer in the live tree" in output and "not connected" in output
+
+
+def test_user_s_job_is_refused_beside_a_fuse_overlay_of_a_relative_path(start_worker_node):
+    output = start_worker_node().run("""
+        mkdir /run/site /mnt/app; cd /mnt/sw
+        fuse-overlayfs -o lowerdir=/run/site:app /mnt/app >/dev/null 2>&1
+        $AS_USER zenith run --all -- cat /mnt/app/file
+    """, expected_exit_code=1)
+    assert '"/mnt/app" is unavailable' in output
+    assert 'cannot resolve its layer "app"); mount it with absolute paths' in output
 
 
 def test_job_starts_beside_the_private_overlay_of_a_container(start_worker_node):

@@ -14,17 +14,18 @@ The probe's lookup goes to every layer.
 
 ## Fix
 
-The probe has a timeout of 10 s. The job then starts with a warning, unless `lowerdir` names a live directory.
+The probe has a timeout of 10 s. The job is then refused, with the overlay's name and the remedy. So it is after any error of the probe but
+`ENOENT`, because the kernel stops at the first layer that fails, and a live one may follow it.
 
 ## Failed attempts
 
-None.
+In 0.4.0, the job started with a warning after the timeout, and silently after an error. It could later read a live layer that the mount table
+names by a relative path.
 
 ## Cost
 
-Each start waits 10 s per such overlay. While one hangs, a live layer that only the probe can find is missed. That case is open.
+A hung or dead overlay that users can reach takes the worker out of service, even if it has no layer in a Zenith mount.
 
 ## Tests
 
-`test_job_starts_beside_an_unrelated_overlay_whose_layer_hangs`.
-`test_job_is_refused_beside_a_live_overlay_with_a_hung_layer` in tests/known_bugs/test_pinning_bugs.py shows what is open.
+`test_job_is_refused_while_a_layer_of_an_overlay_hangs` and `test_job_is_refused_beside_an_overlay_with_a_dead_layer`.

@@ -15,20 +15,19 @@ To keep later mounts away, a job got a namespace even if there was nothing to pi
 
 ## Fix
 
-Such a job runs without a namespace if it has no mount to pin. Once the node has one, a `slurmd` without the capability drains it.
+The refusal is right, and now names its cause and remedies. A `slurmd` without the capability drains its node, with or without a mount.
+HTCondor's starter runs a trial job instead of `zenith pins`, so that the cause reaches syslog. `/etc/zenith/no-job-pinning` is the opt-out.
 
 ## Failed attempts
 
-None is recorded.
+In 0.4.0, such a job ran without a namespace if it had no mount to pin. It then read the live tree of a later mount. Refusing the mount while
+such a job runs would let any user block root's mounts.
 
 ## Cost
 
-A job that started that way sees a later mount's live tree. That stays open: refusing the job is this bug, and refusing the mount while
-such a job runs would let any user block root's mounts.
+A machine that has the package, no mount and no namespaces needs the opt-out file.
 
 ## Tests
 
-`test_job_needs_no_namespace_on_a_machine_without_mounts` and `test_node_without_cap_sys_admin_runs_jobs_until_it_has_a_mount` fail without
-the fix.
-
-Expected to fail in `tests/known_bugs/test_pinning_bugs.py`: `test_job_without_a_namespace_does_not_read_a_later_mount`.
+`test_job_without_a_namespace_is_refused_on_a_machine_without_mounts` and
+`test_node_without_cap_sys_admin_runs_jobs_only_if_pinning_is_turned_off`.

@@ -22,8 +22,9 @@ The mount table has that path as it was typed, which missed a relative one, one 
 check also looks up `.zenith-overlay-probe` in each overlay. The kernel asks every layer, and the daemon answers `ENOTUNIQ` in a live
 directory. The layers of `fuse-overlayfs` are read from its process's arguments and descriptors.
 
-One case is open: an ordinary user cannot list the descriptors of root's `fuse-overlayfs`, and so misses a relative lower directory. The
-schedulers check as root.
+An ordinary user cannot list the descriptors of root's `fuse-overlayfs`, and so missed a relative lower directory in 0.4.0. A layer that
+neither the arguments nor the descriptors identify now counts as live. The schedulers check as root, so that refuses only a user's own
+`zenith run`.
 
 ## Failed attempts
 
@@ -42,4 +43,4 @@ there is a `fuse-overlayfs` mount.
 `test_overlay_is_found_under_any_name_of_its_lower_directory` and `test_job_does_not_start_beside_a_fuse_overlay_of_the_live_tree` fail with
 only the check of `lowerdir`.
 
-Expected to fail in `tests/known_bugs/test_pinning_bugs.py`: `test_user_s_job_is_refused_beside_a_fuse_overlay_of_a_relative_path`.
+`test_user_s_job_is_refused_beside_a_fuse_overlay_of_a_relative_path` covers the unknown layer.

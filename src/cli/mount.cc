@@ -51,6 +51,8 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
                             options->client.tag = name;
                             return ValidateTagName(name);
                           });
+  command.AddFlag("--no-live-tree", options->server.omits_live_tree,
+                  "Let only pinned jobs read the repository; recommended for dedicated workers");
   VariantLinks& variants = options->server.variants;
   command.AddFlag("--variant-symlinks", variants.is_enabled,
                   "Expand $(NAME) and $(NAME:-DEFAULT) in symlink targets");

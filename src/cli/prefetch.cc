@@ -134,7 +134,7 @@ Status Prefetch(const PrefetchOptions& options) {
     }
   }
   if (!warmed_mount.empty()) {
-    ZENITH_RETURN_IF_ERROR(WarmMount(warmer, target, located.mount_point));
+    ZENITH_RETURN_IF_ERROR(WarmMount(warmer, target, located.tree_directory));
     if (!options.json) fmt::print("worker: {} read\n", FormatByteSize(result.read_bytes));
   }
   ZENITH_ASSIGN_OR_RETURN(const auto after, FetchCacheUsages(fetcher->sources(), warmed_mount));

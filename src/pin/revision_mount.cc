@@ -14,6 +14,7 @@
 #include <map>
 #include <set>
 
+#include "pin/caller_check.h"
 #include "pin/inner_mount_check.h"
 #include "pin/mount_calls.h"
 #include "pin/mount_isolation.h"
@@ -337,13 +338,9 @@ std::optional<std::string> MountRevisions(Pins pins, const PinOptions& options) 
       file_system.f_type == kFuseSuperMagic) {
     return "the working directory was removed or unmounted, or its path is too long";
   }
-  std::array<char, 16> thread_name = {};
-  prctl(PR_GET_NAME, thread_name.data());
-  prctl(PR_SET_NAME, kPinningThreadName);
-  std::optional<std::string> error =
-      MountAndVerifyRevisions(std::move(pins), options, working_directory);
-  prctl(PR_SET_NAME, thread_name.data());
-  if (error) return error;
+  const ScopedPinningName thread_name;
+  if (auto error = MountAndVerifyRevisions(std::move(pins), options, working_directory))
+    return error;
   // If the namespace ended when the job leaves it, /proc/self/exe would lose the mount point from
   // its path. A relocated Apptainer depends on that path.
   if (!PassToJob(FileDescriptor(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)).get()))

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "pin/caller_check.h"
 #include "pin/mount_calls.h"
 #include "pin/pin_verification.h"
 #include "pin/revision_mount.h"
@@ -85,10 +86,7 @@ bool IsRootOfNamespace() {
 }
 
 std::optional<std::string> CreateNamespace(const Pins& pins) {
-  if (unshare(CLONE_NEWNS) != 0) {
-    if (errno == EPERM && GetReadablePins(pins).empty()) return std::nullopt;
-    return DescribeErrno("create a mount namespace");
-  }
+  if (unshare(CLONE_NEWNS) != 0) return DescribeErrno("create a mount namespace");
   return MountRevisions(pins, {.covers_all_mounts = true});
 }
 
@@ -129,6 +127,9 @@ bool HasSlurmdLoadedPlugin() {
 
 std::optional<std::string> JoinOrCreateNamespace(uint32_t job_id, const MountTable& table,
                                                  const Pins& pins, bool has_job_pins) {
+  const ScopedPinningName thread_name;
+  if (auto error = EnableCallerChecks(pins, /*covers_all_mounts=*/true, /*shares_mounts=*/false))
+    return error;
   const std::string directory = GetJobDirectory(job_id);
   if (access(directory.c_str(), F_OK) != 0 && !HasSlurmdLoadedPlugin())
     return CreateNamespace(pins);

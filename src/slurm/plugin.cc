@@ -176,9 +176,10 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   }
   if (IsBatchStep(spank)) ReleaseJobNamespaces(step.job_id);
   const Pins node_pins = ParsePinListing(output);
-  if (!GetReadablePins(node_pins).empty() && prctl(PR_CAPBSET_READ, CAP_SYS_ADMIN) == 0) {
-    const std::string cause =
-        std::string(kUnfitNodeMessage) + ", because slurmd lacks CAP_SYS_ADMIN";
+  if (prctl(PR_CAPBSET_READ, CAP_SYS_ADMIN) == 0) {
+    const std::string cause = std::string(kUnfitNodeMessage) +
+                              ", because slurmd lacks CAP_SYS_ADMIN; grant it, or create " +
+                              kOptOutPath;
     LeaveService(spank, cause);
     return cause;
   }

@@ -8,10 +8,13 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "pin/caller_check.h"
+
 namespace zenith {
 namespace {
 
 bool ShowsRevision(const FileDescriptor& root, uint64_t revision) {
+  const ScopedPinningName thread_name;  // `root` is a live directory.
   const FileDescriptor file(openat(root.get(), ".zenith/revision", O_RDONLY | O_CLOEXEC));
   std::array<char, 32> text = {};
   return read(file.get(), text.data(), text.size() - 1) > 0 &&

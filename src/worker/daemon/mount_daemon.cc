@@ -197,7 +197,7 @@ Status RunMountDaemon(MountOptions options) {
                                      : options.client.fetch.replica_urls.front();
   const Identity identity = FindDaemonIdentity();
   options.launch.check_reload =
-      std::bind_front(CheckReload, options.client, options.server.variants, identity);
+      std::bind_front(CheckReload, options.client, options.server, identity);
   return AddResourceLimits(LaunchMount(options.launch, [&](const DaemonProcess& process) {
     return RunDaemon(options, identity, process);
   }));

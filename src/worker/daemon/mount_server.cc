@@ -27,13 +27,16 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       root_shards_(client),
       reaper_(client->GetAdoptedRevision().number),
       pinned_trees_(&context_, &reaper_, device_number_),
-      control_(&context_, &switcher_, &policy_, &pinned_trees_, options_.hooks),
-      dispatcher_(&context_, &walks_, &pinned_trees_, &control_, options_.answers_open_requests,
-                  [this] { CheckInodeCount(); }),
+      live_tree_guard_(&context_, &walks_, device_number_, !options_.omits_live_tree,
+                       &state->checks_callers),
+      control_(&context_, &switcher_, &policy_, &pinned_trees_, MakeControlHooks()),
+      dispatcher_(&context_, &walks_, &pinned_trees_, &live_tree_guard_, &control_,
+                  options_.answers_open_requests, [this] { CheckInodeCount(); }),
       loop_(context_.channel(), context_.preloader(), &state->journal, options_.max_poll_time,
             *client, dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_(std::bind_front(&MountServer::RunInodeThread, this)) {
+  state->omits_live_tree = options_.omits_live_tree;
   state->variant_digest = options_.variants.ComputeDigest();
   if (options_.preload.process != nullptr) StartPreloading();
   loop_.Start(context_.table(), options_.fail_pending_requests);
@@ -51,6 +54,15 @@ MountServer::~MountServer() {
 StatusOr<FileDescriptor> MountServer::OpenMount() const {
   return options_.preload.open_mount ? options_.preload.open_mount()
                                      : CloneMountAsAnyUser(options_.mount_point, device_number_);
+}
+
+ControlHooks MountServer::MakeControlHooks() const {
+  ControlHooks hooks = options_.hooks;
+  hooks.add_status = [this](nlohmann::json& status) {
+    live_tree_guard_.AddStatus(status);
+    if (options_.hooks.add_status) options_.hooks.add_status(status);
+  };
+  return hooks;
 }
 
 void MountServer::StartPreloading() {
@@ -76,7 +88,9 @@ void MountServer::RunMaintenance() {
   }
   if (const Revision target = GetTargetRevision(context_.client()); IsResolved(target))
     context_.client().ScheduleCatalogRenewal(used_roots, target.root);
-  if (policy_.NeedsUpdate() || context_.negatives().HasExcessEntries()) ScheduleBackgroundWork();
+  if (policy_.NeedsUpdate() || live_tree_guard_.NeedsUpdate() ||
+      context_.negatives().HasExcessEntries())
+    ScheduleBackgroundWork();
   CheckInodeCount();
 }
 
@@ -129,6 +143,7 @@ void MountServer::ScheduleBackgroundWork() {
   // If the queue is full, the task in it does this work.
   background_thread_.TrySubmit([this] {
     // RunMaintenance retries after a failure.
+    if (live_tree_guard_.NeedsUpdate()) live_tree_guard_.Update();
     policy_.Update();
     root_shards_.StartLoads(context_.table().GetLiveRevision());
     if (context_.negatives().HasExcessEntries())

@@ -17,6 +17,7 @@ namespace zenith {
 struct MountServerOptions {
   std::string mount_point;  // Canonical.
   bool switch_automatically = true;
+  bool omits_live_tree = false;  // See LiveTreeGuard.
   VariantLinks variants;
   PreloadOptions preload;
   Duration max_poll_time = std::chrono::microseconds(100);  // See PollPolicy.
@@ -55,6 +56,7 @@ class MountServer {
 
  private:
   StatusOr<FileDescriptor> OpenMount() const;
+  ControlHooks MakeControlHooks() const;
   void StartPreloading();
   void ScheduleBackgroundWork();
   bool HasExcessInodes();
@@ -73,6 +75,7 @@ class MountServer {
   RootShardLoader root_shards_;
   RevisionReaper reaper_;
   PinnedTrees pinned_trees_;
+  LiveTreeGuard live_tree_guard_;
   ControlServer control_;
   RequestDispatcher dispatcher_;
   RequestLoop loop_;

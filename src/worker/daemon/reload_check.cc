@@ -128,10 +128,14 @@ MountInputs DescribeInputs(const ClientOptions& options) {
                                        ComputeHash(options.tag))};
 }
 
-Status CheckReload(const ClientOptions& client, const VariantLinks& variants,
+Status CheckReload(const ClientOptions& client, const MountServerOptions& server,
                    const Identity& identity, const Handover& handover, const SharedState& state) {
   // The trees of running jobs share their symlinks with the live tree.
-  if (variants.ComputeDigest() != state.variant_digest) return MakeFixedOptionError("--variant");
+  if (server.variants.ComputeDigest() != state.variant_digest)
+    return MakeFixedOptionError("--variant");
+  // Working directories and bind mounts would keep the live directories that they have.
+  if (server.omits_live_tree != state.omits_live_tree)
+    return MakeFixedOptionError("--no-live-tree");
   const MountInputs& current = handover.inputs;
   ZENITH_RETURN_IF_ERROR(CheckRepository(client, current));
   if (!handover.is_trial) return OkStatus();

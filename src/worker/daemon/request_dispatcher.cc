@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/metrics.h"
+#include "pin/caller_check.h"
 #include "pin/overlay_probe.h"
 #include "worker/daemon/control_message.h"
 #include "worker/fuse/request_timeout.h"
@@ -70,11 +71,16 @@ bool IsOverlayProbe(std::string_view name) {
 
 Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& call) {
   if (call.is_first_attempt()) CountRequest(request.header().opcode);
+  if (request.header().opcode == FUSE_IOCTL &&
+      request.GetArgument<fuse_ioctl_in>().cmd == kCheckCallersIoctl) {
+    return live_tree_guard_.HandleCheckRequest(request, call);
+  }
   if (HandleWithoutNode(request)) return OkStatus();
   thread_local uint32_t request_count = 0;
   if (++request_count % vfs_tuning::kRequestsPerInodeCheck == 0) check_inode_count_();
   walks_.ObserveRequest(request);
   Node node = GetNode(request);
+  if (live_tree_guard_.TryRefuseRequest(request, node)) return OkStatus();
   // statfs is part of listing all mounts, as by df, and the live tree's counts serve it as well.
   if (!IsResolved(node.revision) && request.header().opcode == FUSE_STATFS)
     node = context_.table().GetNode(kRootNodeId);

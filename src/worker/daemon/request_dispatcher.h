@@ -3,6 +3,7 @@
 #include "worker/daemon/control_server.h"
 #include "worker/fuse/pending_requests.h"
 #include "worker/vfs/directory_lister.h"
+#include "worker/vfs/live_tree_guard.h"
 #include "worker/vfs/mount_context.h"
 #include "worker/vfs/pinned_trees.h"
 
@@ -14,11 +15,12 @@ class RequestDispatcher final : public RequestHandler {
  public:
   // `check_inode_count` is called after every few requests, and must not block.
   RequestDispatcher(MountContext* context, WalkGuard* walks, PinnedTrees* pinned_trees,
-                    ControlServer* control, bool answers_open_requests,
-                    std::function<void()> check_inode_count)
+                    LiveTreeGuard* live_tree_guard, ControlServer* control,
+                    bool answers_open_requests, std::function<void()> check_inode_count)
       : context_(*context),
         walks_(*walks),
         pinned_trees_(*pinned_trees),
+        live_tree_guard_(*live_tree_guard),
         control_(*control),
         answers_open_requests_(answers_open_requests),
         check_inode_count_(std::move(check_inode_count)),
@@ -49,6 +51,7 @@ class RequestDispatcher final : public RequestHandler {
   MountContext& context_;
   WalkGuard& walks_;
   PinnedTrees& pinned_trees_;
+  LiveTreeGuard& live_tree_guard_;
   ControlServer& control_;
   const bool answers_open_requests_;
   const std::function<void()> check_inode_count_;

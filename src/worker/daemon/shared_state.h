@@ -26,6 +26,8 @@ struct SharedState {
   bool has_started;                    // A daemon has served the mount.
   std::array<char, 2048> start_error;  // Why the last daemon did not start; NUL-terminated.
   uint8_t reload_marker;               // See TryBeginReload.
+  bool omits_live_tree;                // Fixed by the first daemon.
+  bool checks_callers;                 // See LiveTreeGuard.
   uint32_t variant_digest;             // Of the VariantLinks that the kernel has cached.
   SignerHistory signers;               // Version 0.3.0 and older leave it unchanged.
   JournalStorage journal;

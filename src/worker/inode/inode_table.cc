@@ -164,7 +164,8 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
     // The plan of the running switch may predate the node, so assume that the directory changes.
     if (is_caching_suspended_ && !record.is_cached) MarkDirectoryChanged(id);
   }
-  return {id, is_cacheable, !record.is_settling, graph_.GetInodeNumber(id)};
+  const bool is_checked = parent.is_live() && are_callers_checked_;
+  return {id, is_cacheable, !record.is_settling && !is_checked, graph_.GetInodeNumber(id)};
 }
 
 bool InodeTable::HasRevisionKey(const Revision& revision) {
@@ -244,13 +245,34 @@ void InodeTable::ForgetLookups(NodeId id, uint64_t lookup_count) {
 bool InodeTable::RecordAttributeRequest(const Node& node, uint32_t thread_id) {
   if (node.kind == NodeKind::kFile || !node.is_live()) return true;
   const MutexLock lock(mutex_);
-  if (!IsCacheable(node)) return false;
+  if (!IsCacheable(node) || are_callers_checked_) return false;
   NodeRecord& record = graph_.GetRecord(node.id);
   if (!record.is_settling) return true;
   if (attribute_request_counts_.size() >= kMaxAttributeRequestCounts)
     attribute_request_counts_.clear();
   record.is_settling = ++attribute_request_counts_[{node.id, thread_id}] < kSettlingRequestCount;
   return !record.is_settling;
+}
+
+void InodeTable::SetCallersChecked(bool is_checked) {
+  const MutexLock lock(mutex_);
+  are_callers_checked_ = is_checked;
+}
+
+bool InodeTable::AreCallersChecked() const {
+  const MutexLock lock(mutex_);
+  return are_callers_checked_;
+}
+
+std::vector<NodeId> InodeTable::RetainLiveDirectories() {
+  std::vector<NodeId> ids;
+  VisitRecords([&](NodeId id, NodeRecord& record) {
+    if (record.kind != NodeKind::kDirectory || record.revision_id != 0 || !IsKnownToKernel(record))
+      return;
+    ++record.lookup_count;
+    ids.push_back(id);
+  });
+  return ids;
 }
 
 std::optional<Revision> InodeTable::FindListingRevision(NodeId id, uint16_t version) const {
@@ -288,11 +310,11 @@ void InodeTable::RecordSentContent(NodeId id, uint64_t byte_count) {
       std::min<uint64_t>(page_count + (byte_count + kPageBytes - 1) / kPageBytes, UINT32_MAX);
 }
 
-void InodeTable::VisitRecords(absl::FunctionRef<void(NodeId, const NodeRecord&)> visit) const {
+void InodeTable::VisitRecords(absl::FunctionRef<void(NodeId, NodeRecord&)> visit) const {
   NodeId id = kRootNodeId;
   for (MutexLock lock(mutex_); id < storage_.end_id;) {
     for (size_t count = 0; count < kNodesPerLock && id < storage_.end_id; ++count) {
-      const NodeRecord& record = graph_.GetRecord(id);
+      NodeRecord& record = graph_.GetRecord(id);
       visit(id, record);
       id += record.word_count;
     }

@@ -115,6 +115,12 @@ class InodeTable {
   // Returns true if the kernel may cache the attributes of `node` that are sent to `thread_id`.
   bool RecordAttributeRequest(const Node& node, uint32_t thread_id);
 
+  // While callers are checked, the kernel may cache the attributes of no live directory.
+  void SetCallersChecked(bool is_checked);
+  bool AreCallersChecked() const;
+  // Counts one more lookup of each live directory that the kernel holds, and returns them.
+  std::vector<NodeId> RetainLiveDirectories();
+
   // Returns the revision in which live directory `id` last had the listing whose version has the
   // low 16 bits `version`, or nullopt if that is too many switches ago.
   std::optional<Revision> FindListingRevision(NodeId id, uint16_t version) const;
@@ -156,7 +162,7 @@ class InodeTable {
 
  private:
   // Releases mutex_ regularly, so that requests go on.
-  void VisitRecords(absl::FunctionRef<void(NodeId, const NodeRecord&)> visit) const;
+  void VisitRecords(absl::FunctionRef<void(NodeId, NodeRecord&)> visit) const;
   Node MakeNode(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   const Revision& GetHistoryEntry(uint32_t sequence) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the root that was looked up by `revision.number` alone, after resolving it, or 0.
@@ -172,6 +178,7 @@ class InodeTable {
   bool has_unlisted_path_node_ ABSL_GUARDED_BY(mutex_);  // See CommitSwitch.
   NodeGraph graph_ ABSL_GUARDED_BY(mutex_);
   bool is_caching_suspended_ ABSL_GUARDED_BY(mutex_) = false;
+  bool are_callers_checked_ ABSL_GUARDED_BY(mutex_) = false;
   // By directory and listing version, the last sequence number of a version that its record no
   // longer holds. Without an entry, the version's first sequence number serves.
   mutable LruCache<std::pair<NodeKey, uint16_t>, uint32_t> last_listing_sequences_{16384};

@@ -1,5 +1,6 @@
 #include "worker/job/live_overlay.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -16,6 +17,18 @@
 
 namespace zenith {
 namespace {
+
+Status MakeLiveLayerError() {
+  return FailedPreconditionError(
+      "it is an overlay of the live directory of a Zenith mount; use one below {}",
+      kRevisionsRoot.substr(1));
+}
+
+Status MakeUnknownLayerError(std::string_view cause, std::string_view remedy) {
+  return FailedPreconditionError(
+      "it is an overlay that may have a layer in the live tree of a Zenith mount ({}); {}", cause,
+      remedy);
+}
 
 std::vector<std::string> ListLowerDirectories(std::string_view options) {
   std::vector<std::string> paths;
@@ -50,7 +63,7 @@ bool HasLiveDirectory(const MountTable& table, const std::vector<std::string>& p
   });
 }
 
-bool ProbeLowerDirectories(const MountInfo& overlay, const std::string& mount_point) {
+Status ProbeLowerDirectories(const MountInfo& overlay, const std::string& mount_point) {
   std::string path = fmt::format("{}/{}", overlay.mount_point, kOverlayProbeName);
   if (!mount_point.empty()) {
     const StatusOr<nlohmann::json> status = FetchMountStatus(mount_point);
@@ -59,15 +72,21 @@ bool ProbeLowerDirectories(const MountInfo& overlay, const std::string& mount_po
   // The lookup also reaches unrelated layers, such as a hung NFS mount.
   constexpr Duration kProbeTimeout = std::chrono::seconds(10);
   const StatusOr<std::string> result =
-      CallWithTimeout(kProbeTimeout, [&](const WaitReporter& report_wait) {
+      CallWithTimeout(kProbeTimeout, [&](const WaitReporter& report_wait) -> StatusOr<std::string> {
         report_wait("the overlay " + Quote(overlay.mount_point));
         struct stat attributes = {};
-        return std::to_string(lstat(path.c_str(), &attributes) == 0 ? 0 : errno);
+        // A mounted file has no layers to search, and neither has a directory that denies search.
+        if (faccessat(AT_FDCWD, (overlay.mount_point + "/").c_str(), X_OK, AT_EACCESS) != 0 &&
+            (errno == ENOTDIR || errno == EACCES)) {
+          return "";
+        }
+        if (lstat(path.c_str(), &attributes) == 0 || errno == ENOENT) return "";
+        if (errno == kOverlayProbeError) return "live";
+        return ErrnoError(errno, "a lookup in its layers failed");
       });
-  if (result.ok()) return *result == std::to_string(kOverlayProbeError);
-  fmt::print(stderr, "zenith: warning: cannot check for live layers: {}\n",
-             GetMessage(result.status()));
-  return false;
+  if (!result.ok())
+    return MakeUnknownLayerError(GetMessage(result.status()), "repair its layers, or unmount it");
+  return result->empty() ? OkStatus() : MakeLiveLayerError();
 }
 
 // Returns "" if the process has ended.
@@ -102,31 +121,40 @@ bool NamesOnlyOtherOverlays(const std::vector<std::string_view>& arguments, cons
 }
 
 // Returns the layers of the fuse-overlayfs process that has the directory `process` in /proc and
-// the mounts `table`, or nothing if it serves another mount than `overlay`.
-std::vector<std::string> ListProcessLayers(const std::filesystem::path& process,
-                                           const MountTable& table, const MountInfo& overlay) {
+// the mounts `table`, or nothing if it serves another mount than `overlay`. Fails if neither its
+// arguments nor its descriptors identify a layer.
+StatusOr<std::vector<std::string>> ListProcessLayers(const std::filesystem::path& process,
+                                                     const MountTable& table,
+                                                     const MountInfo& overlay) {
   std::vector<std::string> paths;
   std::error_code error;
   const std::string command_line = ReadProcessEntry(process / "cmdline");
   const std::vector<std::string_view> arguments = SplitText(command_line, '\0');
   if (NamesOnlyOtherOverlays(arguments, table, overlay)) return paths;
+  std::optional<std::string> unresolved_path;
   for (std::string_view argument : arguments) {
     if (argument.starts_with("-o")) argument.remove_prefix(2);
     for (const std::string& path : ListLowerDirectories(argument)) {
       if (path.starts_with('/')) paths.push_back(std::filesystem::weakly_canonical(path, error));
+      if (!path.starts_with('/') || error) unresolved_path = path;
     }
   }
   // It keeps its layers open, but only its owner can list them.
+  bool has_read_descriptors = false;
   for (std::filesystem::directory_iterator file(process / "fd", error), end; file != end;
        file.increment(error)) {
     paths.push_back(std::filesystem::read_symlink(file->path(), error));
+    has_read_descriptors |= !error;
   }
-  return paths;
+  if (!unresolved_path || has_read_descriptors) return paths;
+  return MakeUnknownLayerError(
+      fmt::format("user {} cannot resolve its layer {}", geteuid(), Quote(*unresolved_path)),
+      "mount it with absolute paths that this user can resolve");
 }
 
 // fuse-overlayfs has no layers in the mount table, and answers the probe from its own cache.
 // Another user's mount or process must not be able to fail a job's start.
-bool IsLiveFuseOverlay(const MountInfo& overlay, const DeviceRevisions& revisions) {
+Status CheckFuseOverlay(const MountInfo& overlay, const DeviceRevisions& revisions) {
   std::error_code error;
   for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
        process.increment(error)) {
@@ -139,34 +167,30 @@ bool IsLiveFuseOverlay(const MountInfo& overlay, const DeviceRevisions& revision
     if (!status.starts_with("Name:\tfuse-overlayfs\n") || (!is_owner(0) && !is_owner(geteuid())))
       continue;
     const MountTable table = ParseMountTable(ReadProcessEntry(process->path() / "mountinfo"));
-    if (HasLiveDirectory(table, ListProcessLayers(process->path(), table, overlay), revisions))
-      return true;
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<std::string> layers,
+                            ListProcessLayers(process->path(), table, overlay));
+    if (HasLiveDirectory(table, layers, revisions)) return MakeLiveLayerError();
   }
-  return false;
+  return OkStatus();
 }
 
 }  // namespace
 
-const MountInfo* FindLiveOverlay(const MountTable& table, const Pins& pins,
-                                 const std::string& mount_point) {
-  const DeviceRevisions revisions = GetDeviceRevisions(table, pins);
-  for (const MountInfo& mount : table) {
-    const bool is_fuse_overlay = mount.type == "fuse.fuse-overlayfs";
-    if ((mount.type != "overlay" && !is_fuse_overlay) || HasRootOnlyAncestor(mount.mount_point) ||
-        !OpenMount(table, mount).is_valid()) {
-      continue;
-    }
-    // Unlike the probe, the names also work with a daemon of version 0.3.0.
-    if (HasLiveDirectory(table, ListLowerDirectories(mount.file_system_options), revisions))
-      return &mount;
-    // The image of the caller's container was selected before the job.
-    if (mount.mount_point == "/") continue;
-    if (is_fuse_overlay ? IsLiveFuseOverlay(mount, revisions)
-                        : ProbeLowerDirectories(mount, mount_point)) {
-      return &mount;
-    }
+Status CheckForLiveLayers(const MountTable& table, const MountInfo& mount, const Pins& pins,
+                          const std::string& mount_point) {
+  const bool is_fuse_overlay = mount.type == "fuse.fuse-overlayfs";
+  if (mount.type != "overlay" && !is_fuse_overlay) return OkStatus();
+  if (HasRootOnlyAncestor(mount.mount_point) || !OpenMount(table, mount).is_valid()) {
+    return OkStatus();
   }
-  return nullptr;
+  const DeviceRevisions revisions = GetDeviceRevisions(table, pins);
+  // Unlike the probe, the names also work with a daemon of version 0.3.0.
+  if (HasLiveDirectory(table, ListLowerDirectories(mount.file_system_options), revisions))
+    return MakeLiveLayerError();
+  // The image of the caller's container was selected before the job.
+  if (mount.mount_point == "/") return OkStatus();
+  return is_fuse_overlay ? CheckFuseOverlay(mount, revisions)
+                         : ProbeLowerDirectories(mount, mount_point);
 }
 
 }  // namespace zenith

@@ -3,14 +3,16 @@
 
 #include <string>
 
+#include "base/status.h"
 #include "pin/pins.h"
 
 namespace zenith {
 
-// Returns an overlay through which a job with `pins` would read the live tree of `mount_point`, or
-// of any mount if that is empty, or else null. Those in the private directory of a container engine
-// belong to its containers, and not to any job.
-const MountInfo* FindLiveOverlay(const MountTable& table, const Pins& pins,
-                                 const std::string& mount_point);
+// Fails if `mount` is an overlay through which a job with `pins` would read the live tree of
+// `mount_point`, or of any mount if that is empty, or an overlay whose layers cannot be inspected.
+// Those in the private directory of a container engine belong to its containers, and not to any
+// job.
+Status CheckForLiveLayers(const MountTable& table, const MountInfo& mount, const Pins& pins,
+                          const std::string& mount_point);
 
 }  // namespace zenith

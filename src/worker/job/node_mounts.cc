@@ -124,12 +124,11 @@ Status MakeOrphanError(const MountInfo& mount) {
 }
 
 Status CheckOverlays(const MountTable& table, const Pins& pins, const std::string& mount_point) {
-  const MountInfo* overlay = FindLiveOverlay(table, pins, mount_point);
-  if (overlay == nullptr) return OkStatus();
-  return MakeUnavailableError(
-      overlay->mount_point,
-      fmt::format("it is an overlay of the live directory of a Zenith mount; use one below {}",
-                  kRevisionsRoot.substr(1)));
+  for (const MountInfo& mount : table) {
+    if (const Status status = CheckForLiveLayers(table, mount, pins, mount_point); !status.ok())
+      return MakeUnavailableError(mount.mount_point, GetMessage(status));
+  }
+  return OkStatus();
 }
 
 // Waits without a timeout for a daemon that does not answer: a slow one cannot be told from a

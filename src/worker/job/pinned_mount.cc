@@ -17,6 +17,7 @@
 #include "base/file_descriptor.h"
 #include "base/process.h"
 #include "base/text.h"
+#include "pin/caller_check.h"
 #include "pin/child_signal.h"
 #include "pin/launcher_protocol.h"
 #include "pin/mount_calls.h"
@@ -75,11 +76,6 @@ Status EnterUserAndMountNamespace() {
   return error ? FailedPreconditionError("{}", *error) : OkStatus();
 }
 
-std::string GetUserNamespaceName() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self/ns/user", error);
-}
-
 // Returns the launcher of this installation, if executing it would grant CAP_SYS_ADMIN.
 std::optional<std::string> FindLauncher() {
   std::error_code error;
@@ -123,6 +119,7 @@ Status ExecuteLauncher(const std::string& path, const Pins& pins, const PinOptio
 
 StatusOr<uint64_t> SelectRevision(const std::string& mount_point,
                                   const RevisionSelector& selector) {
+  const ScopedPinningName thread_name;  // A pilot job may have received the mount unpinned.
   nlohmann::json request = {{"command", "pin"}};
   if (selector.number) request["revision"] = *selector.number;
   if (!selector.tag.empty()) request["tag"] = selector.tag;
@@ -145,15 +142,21 @@ StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& co
                             PinOptions options,
                             const std::vector<std::string>& shared_directories) {
   if (!pins.empty() || options.covers_all_mounts) {
+    const ScopedPinningName thread_name;
     ZENITH_RETURN_IF_ERROR(HoldMounts(pins));
+    if (const std::optional<std::string> error =
+            EnableCallerChecks(pins, options.covers_all_mounts, !shared_directories.empty())) {
+      return FailedPreconditionError("{}, because {}", kUnfitNodeMessage, *error);
+    }
     if (unshare(CLONE_NEWNS) != 0) {
       if (const std::optional<std::string> launcher = FindLauncher())
         return ExecuteLauncher(*launcher, pins, options, command_line);
-      const std::string user_namespace = GetUserNamespaceName();
       if (const Status status = EnterUserAndMountNamespace(); !status.ok()) {
-        // A machine that has no Zenith mount needs no privileges.
-        if (!pins.empty() || GetUserNamespaceName() != user_namespace) return status;
-        return ExecutePinned(pins, command_line, {});
+        if (!pins.empty()) return status;
+        return FailedPreconditionError(
+            "{}, because a job without a mount namespace would read the live tree of a later "
+            "mount: {}; create {} to make the schedulers start jobs unpinned",
+            kUnfitNodeMessage, GetMessage(status), kOptOutPath);
       }
     } else if (!shared_directories.empty()) {
       ZENITH_RETURN_IF_ERROR(IsolateMountsOutside(shared_directories));

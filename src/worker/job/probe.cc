@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "worker/fuse/abandoned_mount.h"
 #include "worker/job/control_client.h"
+#include "worker/job/mounted_path.h"
 #include "worker/job/timed_call.h"
 #include "worker/revision/freshness.h"
 
@@ -35,6 +36,19 @@ std::string ResolveProbePath(const std::string& mount_point, const std::filesyst
     if (std::filesystem::equivalent(parent, mount_point, error)) return path;
   }
   return mount_point + "/" + path.string();
+}
+
+Status ReadTree(const ProbeOptions& options, const std::string& tree_directory) {
+  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(tree_directory).status());
+  for (const std::string& argument : options.paths) {
+    std::string path = ResolveProbePath(options.mount_point, argument);
+    if (tree_directory != options.mount_point) {
+      ZENITH_ASSIGN_OR_RETURN(const MountedPath located, LocateInMount(path));
+      path = located.tree_directory + FormatTreePath(located.path);
+    }
+    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(path));
+  }
+  return OkStatus();
 }
 
 Duration GetDuration(const nlohmann::json& status, const char* key) {
@@ -69,9 +83,7 @@ StatusOr<std::string> RunChecks(const ProbeOptions& options) {
   AbortMountIfAbandoned(options.mount_point);
   StatusOr<nlohmann::json> status = FetchMountStatus(options.mount_point);
   ZENITH_RETURN_IF_ERROR(status.status());
-  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().ListDirectory(options.mount_point).status());
-  for (const std::string& path : options.paths)
-    ZENITH_RETURN_IF_ERROR(ReadFirstBytes(ResolveProbePath(options.mount_point, path)));
+  ZENITH_RETURN_IF_ERROR(ReadTree(options, GetTreeDirectory(options.mount_point, *status)));
   // After a reload, the age is unknown until the first replica has answered.
   const bool awaits_contact = options.max_age > Duration::zero() &&
                               !status->value("manifest_age_seconds", nlohmann::json()).is_number();

@@ -26,7 +26,8 @@ bool IsReadOnly(const BrokerRequest& request) {
 bool IsPublicProcPath(std::string_view path) {
   constexpr std::string_view kPrefix = "/proc/";
   const auto is_public = [](std::string_view name) {
-    constexpr std::array kNames = {"cgroup", "mountinfo", "schedstat", "stat", "status", "task"};
+    constexpr std::array kNames = {"cgroup",    "comm", "limits", "mountinfo",
+                                   "schedstat", "stat", "status", "task"};
     return ParseUint64(name) || std::ranges::count(kNames, name) > 0;
   };
   if (!path.starts_with(kPrefix)) return path == "/proc";
