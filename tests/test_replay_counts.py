@@ -124,6 +124,7 @@ SEEN_NAMES, UNSEEN_NAMES = list_variant(2), list_variant(3)
     pytest.param(SEEN_NAMES, SEEN_NAMES[:10], id="seen"),
     pytest.param(UNSEEN_NAMES, UNSEEN_NAMES[::30], id="unseen"),
 ])
+@pytest.mark.real_time
 def test_a_variant_is_preloaded_while_its_job_pauses(cluster, release, names, first_names):
     mount = cluster.start_mount("--no-trace-reports")
     content_bytes = len(names) * FILE_BYTES
@@ -232,6 +233,7 @@ def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
 
 
 @pytest.mark.parametrize("length", [BLOCK_BYTES, 4 * KIB], ids=["whole file", "single pages"])
+@pytest.mark.real_time
 def test_an_early_exit_wastes_a_bounded_amount(cluster, length):
     size = UNUSED_BLOCK_COUNT * BLOCK_BYTES
     contents = {"lib/used": b"used", "lib/unused": generate_content(0, size)}
@@ -239,6 +241,7 @@ def test_an_early_exit_wastes_a_bounded_amount(cluster, length):
     check_waste(cluster, contents, format_reads(contents, ["lib/used"]) + ranges, ["lib/used"])
 
 
+@pytest.mark.real_time
 def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
     used = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
             for index in range(0, UNUSED_BLOCK_COUNT, 30)}
@@ -247,6 +250,7 @@ def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
     check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
 
 
+@pytest.mark.real_time
 def test_a_job_that_reads_only_files_with_checkpoints_wastes_a_bounded_amount(cluster):
     """This job is the worst case of any placement: it confirms everything, and reads the least."""
     contents = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
@@ -267,6 +271,7 @@ def test_a_job_that_reads_only_files_with_checkpoints_wastes_a_bounded_amount(cl
     assert lan_bytes <= 2 * sum(len(files[name]) for name in used_names) + INITIAL_WASTE_BYTES
 
 
+@pytest.mark.real_time
 def test_reads_of_cached_blocks_earn_no_waste(cluster):
     contents = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
                 for index in range(2 * UNUSED_BLOCK_COUNT)}
@@ -275,6 +280,7 @@ def test_reads_of_cached_blocks_earn_no_waste(cluster):
 
 
 @pytest.mark.parametrize("is_traced", [False, True])
+@pytest.mark.real_time
 def test_compressible_content_earns_no_larger_waste(cluster, is_traced):
     # A profile would match names that differ only in their digits.
     used = {f"data/{name}": generate_content(name, 24 * MIB, 1000) for name in "abcdefghijkl"}

@@ -137,6 +137,7 @@ def test_bound_holds_with_the_preferred_replica_frozen(cluster, start_relay, fre
     assert_freshness_bound(cluster, mounts)
 
 
+@pytest.mark.real_time
 def test_cache_that_never_expires_its_manifest_is_bypassed(cluster, start_relay):
     """Like a cache whose clock was set back."""
     caching_proxy = start_relay(cluster.start_origin())
@@ -146,6 +147,7 @@ def test_cache_that_never_expires_its_manifest_is_bypassed(cluster, start_relay)
     mount.wait_for_revision(cluster.publish({"file": "new"}, "release")["revision"])
 
 
+@pytest.mark.real_time
 def test_frozen_cache_of_a_static_server_is_bypassed(cluster, start_relay):
     with CountingServer(cluster.start_origin().directory) as static_server:
         caching_proxy = start_relay(static_server)
@@ -155,6 +157,7 @@ def test_frozen_cache_of_a_static_server_is_bypassed(cluster, start_relay):
         mount.wait_for_revision(cluster.publish({"file": "new"}, "release")["revision"])
 
 
+@pytest.mark.real_time
 def test_polls_follow_a_lowered_lifetime(cluster, start_relay):
     origin = cluster.start_origin("--lifetime", "1h")
     replicas, upstreams = zip(*(start_polling_replica(cluster, start_relay) for _ in range(2)))

@@ -14,6 +14,7 @@ ROUND_COUNT = 5
 OBSERVATION_S = 0.3
 
 
+@pytest.mark.real_time
 def test_successor_of_a_killed_worker_does_not_repeat_an_answered_switch(cluster):
     if subprocess.run(["chrt", "--fifo", "1", "true"], capture_output=True).returncode != 0:
         pytest.skip("real-time scheduling is not permitted")

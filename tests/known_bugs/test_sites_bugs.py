@@ -87,6 +87,7 @@ def test_reads_behind_nginx_fail_over_from_a_replica_that_closes_late(cluster, t
         assert all(result == CONTENT for result in results)
 
 
+@pytest.mark.real_time
 def test_frozen_cache_of_a_static_server_without_timestamps_is_bypassed(
         short_lifetime_cluster, start_relay):  # noqa: F811
     cluster = short_lifetime_cluster
