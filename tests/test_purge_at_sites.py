@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import types
 import urllib.request
 
@@ -99,19 +100,31 @@ def test_peers_cannot_read_a_purged_block_that_replaces_a_corrupt_cache_entry(la
     assert lagging_site.fetch_purged_block() == b""
 
 
-def test_unavailable_purge_list_fails_no_read_of_the_current_revision(cluster):
+@pytest.fixture
+def purge_list_path(cluster):
+    """The purge list of a stopped origin, whose current revision has app/file."""
     origin = cluster.start_origin()
     cluster.publish({"file": CONTENT[::-1]}, "secret")
     cluster.publish({"file": CONTENT}, "app")
     purge(cluster, "secret/file")
     origin.stop()
-    with CountingServer(origin.directory) as source:
-        path = cluster.start_mount("--no-prefetch", sources=[source]).path / "app/file"
-        path.stat()
-        pack = find_largest_object(origin)
-        for other_object in set(list_objects(origin.directory)) - {pack}:
-            other_object.unlink()
-        assert path.read_bytes() == CONTENT
+    manifest = (origin.directory / "manifest").read_text()
+    list_hash = re.search(r"purge.*([0-9a-f]{64})", manifest)[1]
+    return next(path for path in list_objects(origin.directory) if list_hash.endswith(path.name))
+
+
+def test_new_mount_fetches_the_purge_list_before_its_first_read(cluster, purge_list_path):
+    url_path = f"/{purge_list_path.relative_to(cluster.origin.directory)}"
+    with CountingServer(cluster.origin.directory) as source:
+        cluster.start_mount("--no-prefetch", sources=[source])
+        wait_until(lambda: source.request_counts[url_path], "a request for the purge list")
+
+
+def test_unavailable_purge_list_fails_no_read_of_the_current_revision(cluster, purge_list_path):
+    purge_list_path.unlink()
+    with CountingServer(cluster.origin.directory) as source:
+        mount = cluster.start_mount("--no-prefetch", sources=[source])
+        assert (mount.path / "app/file").read_bytes() == CONTENT
 
 
 @pytest.mark.parametrize("has_key_change", [False, True])

@@ -35,7 +35,8 @@ one block from a catalog, and a trace that named a catalog of the list would hav
 
 ## Cost
 
-In a repository with a purge, a new mount loads the purge list before its first block, and one shard of a long list per pack. If the list is unreachable, its first reads
+In a repository with a purge, a new mount loads the purge list together with the root catalog; the first version loaded it at the first read, which
+cost a serial round trip. It still loads one shard of a long list before each pack. If the list is unreachable, its first reads
 wait for one timeout, and it makes no guesses and no uploads. Each offered block
 takes 32 more bytes of memory.
 

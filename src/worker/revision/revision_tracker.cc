@@ -100,6 +100,8 @@ Status RevisionTracker::Refresh(bool bypass_cache,
           [&](const Manifest& manifest) {
             if (!current || manifest.revision > current->manifest.revision) {
               catalogs_.StartLoad(manifest.root, FetchPriority::kDemand);
+              if (manifest.purge_list.size > 0)
+                catalogs_.StartLoad(manifest.purge_list, FetchPriority::kSpeculative);
             }
           },
       .on_timestamp = [&](const std::string& bytes) { timestamps.push_back(bytes); },
