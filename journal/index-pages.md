@@ -52,3 +52,13 @@ and no start packs. **A wrong guess** was that a package has one successor: untr
 The cache of decoded traces was bounded, but what jobs held was bounded only per job. `TraceCache` now charges traces in use and each job's
 replay state first. 256 concurrent jobs of 1,000 files peak at 235 MiB and 32 jobs at 183 MiB, and 250 of the 256 start a replay. The heuristics' history
 is still bounded only per job, at an estimated few MB for one that reads tens of thousands of blocks.
+
+## A delayed index
+
+With servers paused for 1.5 s at random, a job once never got its traces. A job keeps the first page that it gets, and two timeouts made that page
+empty: the mount's of 2 s, and that of a new proxy, which answered with an empty index after waiting 1 s for its upstream. The first guess blamed only
+the mount's, which takes two pauses. The proxy's takes one.
+
+A mount now repeats a request that timed out, with 4 s and then 8 s, and a server waits 4 s for its first index. One long timeout was rejected on paper:
+a mount sends its first request before it knows which replicas work. After any other failure, a job still runs without traces.
+`test_a_job_gets_its_traces_although_the_index_is_delayed` covers both timeouts.

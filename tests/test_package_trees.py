@@ -5,12 +5,14 @@ import http.client
 import random
 import re
 import subprocess
+import threading
 import time
 
 import pytest
 
 from harness import find_free_port, wait_until
 from harness.cluster import sum_metric
+from harness.fault_relay import FaultRelay
 from harness.shell import Shell
 from harness.third_party import run_squid
 from harness.traces import (
@@ -110,6 +112,31 @@ def test_a_job_that_spans_many_packages_is_replayed_as_a_whole(cluster, tree, ve
         job.run(f"cat {' '.join(names)} > /dev/null")
     assert len(list_loaded_releases(mount)) <= 3
     assert get_metric(port, "zenith_client_read_misses_total") < len(contents) / 10
+
+
+@pytest.mark.real_time
+@pytest.mark.parametrize("uses_proxy", [False, True])
+def test_a_job_gets_its_traces_although_the_index_is_delayed(cluster, uses_proxy):
+    origin = cluster.start_origin()
+    contents = make_packages(20)
+    learn_packages(cluster, contents)
+    name = next(iter(contents))
+    first_request_lock = threading.Lock()
+
+    def delay_first_index(path, status, body):
+        if path.startswith("/traces") and first_request_lock.acquire(blocking=False):
+            time.sleep(2.5)  # Longer than the timeout of a mount's first request.
+        return status, body
+
+    with FaultRelay(origin.port) as relay:
+        relay.rewrite = delay_first_index
+        if uses_proxy:
+            cluster.start_proxy(allowed=[relay])
+        mount = cluster.start_mount("--no-trace-reports", sources=[relay])
+        with Shell("setsid", cwd=mount.path / TREE) as job:
+            job.run(f"cat {name} > /dev/null")
+            releases = wait_until(lambda: list_loaded_releases(mount), "the job's traces")
+        assert releases == [f"{TREE}/{name.split('/')[0]}"]
 
 
 def publish_successor(cluster, name, version):

@@ -9,7 +9,9 @@ namespace {
 // The bounds of a page's max-age. Only the whole index of an older server exceeds the lower one.
 constexpr uint64_t kMinLifetimeSeconds = 2;
 constexpr uint64_t kMaxPageLifetimeSeconds = 60;
-constexpr std::chrono::seconds kStallTimeout{2};
+// The first request ends early, since a mount sends it before it knows which replicas work.
+constexpr std::chrono::seconds kFirstStallTimeout{2};
+constexpr std::chrono::seconds kMaxStallTimeout{8};
 constexpr uint64_t kEntryOverheadBytes = 192;
 
 uint64_t EstimateMemoryBytes(const IndexPage& page) {
@@ -45,10 +47,16 @@ void TraceIndexCache::FetchPage(const std::string& scope, std::function<void()> 
   callbacks.push_back(std::move(on_done));
   if (callbacks.size() > 1) return;
   lock.unlock();
+  SendRequest(scope, kFirstStallTimeout);
+}
+
+void TraceIndexCache::SendRequest(const std::string& scope, std::chrono::seconds stall_timeout) {
   const HttpClientRequest request{.url = MakePageUrlPath(scope),
                                   .max_response_bytes = kMaxTraceMessageBytes,
-                                  .stall_timeout = kStallTimeout};
-  context_.fetcher().SendRequest(request, [this, scope](StatusOr<HttpClientResponse> response) {
+                                  .stall_timeout = stall_timeout};
+  context_.fetcher().SendRequest(request, [=, this](StatusOr<HttpClientResponse> response) {
+    if (absl::IsDeadlineExceeded(response.status()) && stall_timeout < kMaxStallTimeout)
+      return SendRequest(scope, 2 * stall_timeout);
     const bool has_response = response.ok();
     const auto finish = [this, scope, response = std::move(response)] {
       FinishFetch(scope, response);

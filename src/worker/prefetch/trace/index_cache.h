@@ -33,6 +33,8 @@ class TraceIndexCache {
     MonotonicTime expiry_time;
   };
 
+  // Repeats a request that times out, on the best route at that time and with twice the timeout.
+  void SendRequest(const std::string& scope, std::chrono::seconds stall_timeout);
   void FinishFetch(const std::string& scope, const StatusOr<HttpClientResponse>& response);
 
   const PrefetchContext& context_;
