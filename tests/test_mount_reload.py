@@ -207,7 +207,7 @@ def test_published_replicas_do_not_vouch_for_a_dead_url(cluster, mount_with_reti
 def test_reload_accepts_a_working_url_while_the_tag_is_moved_back(cluster, options):
     revision = cluster.publish({"file": "tagged"}, "app", "--tag", "production")["revision"]
     mount = cluster.start_mount("--tag", "production")
-    cluster.run_publisher_command("tag", "production", revision - 1, "--force")
+    cluster.run_publisher_command("tag", "production", revision - 1, "--move-back")
     replica = cluster.start_replica()
     replica.wait_for_revision(revision + 1)
     run_zenith("reload", mount.path, f"--set=url={replica.url}")

@@ -74,7 +74,7 @@ def test_interrupted_switch_changes_nothing(cluster, options):
         is_released.set()
         wait_until(lambda: "has ended" in mount.read_log() or mount.get_revision() > old_revision)
         assert (mount.path / "tree/file").read_text() == "old"
-        cluster.run_publisher_command("tag", "production", old_revision, "--force")
+        cluster.run_publisher_command("tag", "production", old_revision, "--move-back")
         run_zenith("switch", mount.path)
         assert (mount.get_revision() == old_revision) == bool(options)
 

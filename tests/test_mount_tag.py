@@ -61,12 +61,13 @@ def test_tree_and_jobs_follow_the_tag_also_offline(cluster):
     assert run_zenith("probe", mount.path).stdout == "OK: revision 3\n"
 
 
-@pytest.mark.parametrize("arguments, cause", [([1, "--force"], "never goes back from 2"),
+@pytest.mark.parametrize("arguments, cause", [([1, "--move-back"], "never goes back from 2"),
                                               (["--delete"], "no tag")])
 def test_mount_keeps_its_revision_and_is_unhealthy_until_the_tag_advances(
         cluster, arguments, cause):
     mount = cluster.start_mount("--tag", "production")
     change_tag(cluster, mount, *arguments)
+    is_withdrawn = "--move-back" in arguments
 
     def restart_without_content():
         mount.stop()
@@ -76,10 +77,11 @@ def test_mount_keeps_its_revision_and_is_unhealthy_until_the_tag_advances(
     for restart in (lambda: restart_daemon(mount), mount.restart, restart_without_content):
         restart()
         wait_until(lambda: cause in mount.get_status()["problem"])
-        assert_revision(mount, 2, is_withdrawn="--force" in arguments)
+        assert_revision(mount, 2, is_withdrawn)
         assert cause in run_job(mount, expected_exit_code=None).stderr
         assert run_job(mount, "--revision=1").stdout == "1"
-    assert cause in run_zenith("probe", mount.path, "--timeout=4s", expected_exit_code=1).stderr
+    probe = run_zenith("probe", mount.path, expected_exit_code=int(is_withdrawn))
+    assert cause in (probe.stderr if is_withdrawn else probe.stdout)
     assert cause in run_zenith("switch", mount.path, expected_exit_code=1).stderr
     change_tag(cluster, mount, 3, "--force")
     mount.wait_for_revision(3)
@@ -91,7 +93,7 @@ def test_manual_mount_skips_a_revision_that_the_tag_left_before_the_switch(clust
     change_tag(cluster, mount, cluster.publish({"file": "4"}, "app")["revision"], "--force")
     restart_daemon(mount)
     assert_revision(mount, 2)
-    change_tag(cluster, mount, 3, "--force")
+    change_tag(cluster, mount, 3, "--move-back")
     assert run_zenith("switch", mount.path).stdout == "switched from revision 2 to revision 3\n"
     assert_revision(mount, 3)
 
@@ -131,7 +133,7 @@ def assert_mount_is_refused(mount, revision):
 
 def test_mount_that_lost_its_cache_does_not_follow_its_tag_back(cluster):
     mount = cluster.start_mount("--tag", "production")
-    change_tag(cluster, mount, 1, "--force")
+    change_tag(cluster, mount, 1, "--move-back")
     erase_cache(mount)
     for _ in range(2):
         assert_mount_is_refused(mount, 2)

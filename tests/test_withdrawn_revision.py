@@ -19,7 +19,7 @@ def withdraw_new_revision(cluster, *workers):
     revision = cluster.publish({"file": "bad"}, "/app", "--tag", "stable", "--move-tag")["revision"]
     for worker in workers:
         worker.wait_for_revision(revision)
-    cluster.run_publisher_command("tag", "stable", 1, "--force")
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
     for worker in workers:
         wait_until(lambda: "never goes back" in worker.run("zenith pins 2>&1 || :"))
 

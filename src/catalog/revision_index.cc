@@ -12,11 +12,12 @@ namespace {
 constexpr char kRevisionsDirectory[] = "revisions";
 constexpr char kTagsDirectory[] = "tags";
 constexpr char kTagOwnersDirectory[] = "tag-owners";
+constexpr char kTagHistoryDirectory[] = "tag-history";
 constexpr char kPurgeListDirectory[] = "purge-list";
 constexpr char kReplacedDirectory[] = "replaced";
 constexpr char kReplacedPathsDirectory[] = "replaced-paths";
 constexpr char kUntaggedLink[] = "untagged";
-constexpr char kCorrectedTimeLink[] = "corrected-time";
+constexpr char kRunTimeLink[] = "run-time";
 
 // Zero-padded, so that names sort as numbers do.
 std::string GetRevisionName(uint64_t revision) { return fmt::format("{:020}", revision); }
@@ -34,12 +35,11 @@ Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listin
   if (record.key_list_number > 0) details += fmt::format(",{}", record.key_list_number);
   Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
   std::vector<Entry> children;
-  if (record.corrected_unix_seconds > 0) {
-    children.push_back(
-        MakeSymlinkEntry(kCorrectedTimeLink, std::to_string(record.corrected_unix_seconds)));
-  }
   children.push_back(MakeSymlinkEntry("details", details));
   if (!record.message.empty()) children.push_back(MakeSymlinkEntry("message", record.message));
+  if (record.run_time_ms > 0) {
+    children.push_back(MakeSymlinkEntry(kRunTimeLink, std::to_string(record.run_time_ms)));
+  }
   children.push_back(MakeTreeEntry(record.root, root_listing));
   entry.listing = Listing::FromEntries(std::move(children));
   return entry;
@@ -50,7 +50,7 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr message, reader.LookUp(entry, "message"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree, reader.LookUp(entry, "tree"));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr untagged, reader.LookUp(entry, kUntaggedLink));
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr corrected, reader.LookUp(entry, kCorrectedTimeLink));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr run_time, reader.LookUp(entry, kRunTimeLink));
   const std::optional<uint64_t> revision = ParseUint64(entry.name);
   if (revision && details && tree && tree->is_directory() && tree->listing->shards().size() == 1) {
     std::vector<std::string> fields;
@@ -67,10 +67,7 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
                             message != nullptr ? message->symlink_target : ""};
       if (fields.size() > 3) record.key_list_number = ParseUint64(fields[3]).value_or(0);
       if (untagged) record.untagged_by = ParseUint64(untagged->symlink_target).value_or(0);
-      if (corrected) {
-        record.corrected_unix_seconds =
-            static_cast<int64_t>(ParseUint64(corrected->symlink_target).value_or(0));
-      }
+      if (run_time) record.run_time_ms = ParseUint64(run_time->symlink_target).value_or(0);
       return record;
     }
   }
@@ -80,6 +77,12 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
 StatusOr<uint64_t> ParseTagEntry(const Entry& entry) {
   if (const std::optional<uint64_t> revision = ParseUint64(entry.symlink_target)) return *revision;
   return DataLossError("the revision index has an invalid tag {}", Quote(entry.name));
+}
+
+TagHistory ParseTagHistory(const Entry& link) {
+  std::vector<std::string_view> fields = SplitText(link.symlink_target, ',');
+  fields.resize(2);
+  return {ParseUint64(fields[0]).value_or(0), ParseUint64(fields[1]).value_or(0)};
 }
 
 // Whether `record` is that of a `zenith tag` or `publish --tag` that made `name` name `revision`.
@@ -176,6 +179,11 @@ StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
   return owner;
 }
 
+StatusOr<TagHistory> RevisionIndex::GetTagHistory(const std::string& name) const {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, FindEntry({kTagHistoryDirectory, name}));
+  return link != nullptr ? ParseTagHistory(*link) : TagHistory();
+}
+
 StatusOr<ObjectRef> RevisionIndex::GetReplacedObject(const Hash& hash) const {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, FindEntry({kReplacedDirectory}));
   std::optional<ObjectRef> object;
@@ -253,6 +261,7 @@ Status RevisionIndex::RemoveRevisions(const ObjectWriter& writer,
   ZENITH_ASSIGN_OR_RETURN(
       root_,
       TreeEditor(*reader_, writer, {}).RemoveChildren(root_, TreePath{kRevisionsDirectory}, names));
+  ZENITH_RETURN_IF_ERROR(PruneTagHistories(writer));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, FindEntry({kReplacedDirectory}));
   if (replaced == nullptr) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr retained, FindEntry({kRevisionsDirectory}));
@@ -325,6 +334,33 @@ Status RevisionIndex::SetTagOwner(const ObjectWriter& writer, const std::string&
   ZENITH_ASSIGN_OR_RETURN(
       root_,
       TreeEditor(*reader_, writer, {}).Put(root_, TreePath{kTagOwnersDirectory, name}, link));
+  return OkStatus();
+}
+
+Status RevisionIndex::SetTagHistory(const ObjectWriter& writer, const std::string& name,
+                                    const TagHistory& history) {
+  const Entry link =
+      MakeSymlinkEntry(name, fmt::format("{},{}", history.changed_by, history.highest_revision));
+  ZENITH_ASSIGN_OR_RETURN(
+      root_,
+      TreeEditor(*reader_, writer, {}).Put(root_, TreePath{kTagHistoryDirectory, name}, link));
+  return OkStatus();
+}
+
+Status RevisionIndex::PruneTagHistories(const ObjectWriter& writer) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, FindEntry({kTagHistoryDirectory}));
+  if (directory == nullptr) return OkStatus();
+  std::vector<std::string> names;
+  const auto visit = [&](const Entry& link) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, FindTag(link.name));
+    if (revision) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const auto record, FindRevision(ParseTagHistory(link).changed_by));
+    if (!record) names.push_back(link.name);
+    return OkStatus();
+  };
+  ZENITH_RETURN_IF_ERROR(VisitChildren(kTagHistoryDirectory, UINT64_MAX, visit));
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {})
+                                     .RemoveChildren(root_, TreePath{kTagHistoryDirectory}, names));
   return OkStatus();
 }
 

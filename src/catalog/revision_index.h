@@ -22,10 +22,17 @@ struct RevisionRecord {
   std::string description;
   std::string message;       // The publisher's own text: up to 4,095 bytes other than NUL.
   uint64_t untagged_by = 0;  // The latest revision that took a tag from this one, or 0.
-  // Set if the origin had evidence that its clock was behind: the time according to that evidence.
-  int64_t corrected_unix_seconds = 0;
+  // The origin's cumulative run time at the commit. It is 0 in the records of 0.4.0 and earlier, and
+  // counts from the latest such record.
+  uint64_t run_time_ms = 0;
   // The key list in which `publisher` was a name. It is 0 in the records of 0.3.0 and earlier.
   uint64_t key_list_number = 0;
+};
+
+// The past of a tag name. Both numbers are 0 if no origin after 0.4.0 has changed the tag.
+struct TagHistory {
+  uint64_t changed_by = 0;        // The latest revision that created, moved or removed the tag.
+  uint64_t highest_revision = 0;  // The highest revision that the tag has named.
 };
 
 // A tag name is a valid file name without control characters that is not a number.
@@ -51,6 +58,8 @@ class RevisionIndex {
   // Returns the publisher that set the existing tag `name` last, or "" if that is unknown. Earlier
   // releases stored no owner, so the records up to `last_revision` stand in for an absent one.
   StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
+  // The history of a removed tag lasts until the revision that removed it expires.
+  StatusOr<TagHistory> GetTagHistory(const std::string& name) const;
   // Returns an object of RetainReplacedObjects, or kFailedPrecondition if it is not retained.
   StatusOr<ObjectRef> GetReplacedObject(const Hash& hash) const;
   // Returns the objects of each RetainReplacedObjects whose `last_revision` is `min_revision` or
@@ -69,6 +78,7 @@ class RevisionIndex {
   Status SetTag(const ObjectWriter& writer, const std::string& name, uint64_t revision);
   // Holds until the existing tag `name` is moved or removed.
   Status SetTagOwner(const ObjectWriter& writer, const std::string& name, std::string_view owner);
+  Status SetTagHistory(const ObjectWriter& writer, const std::string& name, const TagHistory& history);
   // Returns kNotFound if there is no such tag.
   Status RemoveTag(const ObjectWriter& writer, const std::string& name);
 
@@ -92,6 +102,8 @@ class RevisionIndex {
 
   StatusOr<EntryPtr> FindEntry(const TreePath& path) const;
   StatusOr<uint64_t> GetTag(const std::string& name) const;
+  // Drops the history of each removed tag whose `changed_by` is not retained.
+  Status PruneTagHistories(const ObjectWriter& writer);
   // Visits the last `max_count` children of the top-level directory `name`.
   Status VisitChildren(std::string_view name, uint64_t max_count,
                        absl::FunctionRef<Status(const Entry&)> visit) const;

@@ -71,7 +71,7 @@ StatusOr<int> RunGc(const GcCommandOptions& options) {
   if (!options.gc.client.dry_run) IgnoreOutputErrors();
   ZENITH_ASSIGN_OR_RETURN(const GcResult result, CollectTarget(options));
   (options.json ? PrintJson : PrintText)(result, options.gc.client.dry_run);
-  if (!result.clock_warning.empty()) fmt::print(stderr, "zenith gc: {}\n", result.clock_warning);
+  if (!result.warning.empty()) fmt::print(stderr, "zenith gc: {}\n", result.warning);
   if (result.is_confirmed) return 0;
   fmt::print(stderr, "zenith gc: too few replicas serve revision {} yet\n", result.revision);
   return kExitUnconfirmed;

@@ -170,6 +170,7 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   OriginClientOptions& client = options.commit.client;
   client.publish_id = origin->publish_id();
   if (!client.purge_revision) client.purge_revision = origin->base_manifest().purge_revision;
+  if (!client.start_revision) client.start_revision = origin->base_manifest().revision;
 
   PublishStats stats;
   auto result =

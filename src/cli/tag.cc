@@ -14,6 +14,7 @@ struct TagOptions {
   std::string revision;
   bool remove = false;
   bool force = false;
+  bool move_back = false;
 };
 
 Status ListTags(const TagOptions& options) {
@@ -80,11 +81,11 @@ StatusOr<int> RunTag(const TagOptions& options) {
                           options.revision.empty()
                               ? SelectDefaultRevision(options, *origin)
                               : ResolveRevisionName(*origin, options.revision));
-  return CommitAndPrint(
-      *origin,
-      {options.remove ? Operation::MakeRemoveTag(options.name)
-                      : Operation::MakeSetTag(options.name, revision, options.force)},
-      options.commit.json);
+  Operation operation =
+      Operation::MakeSetTag(options.name, revision, options.force || options.move_back);
+  operation.may_move_back = options.move_back;
+  return CommitAndPrint(*origin, {options.remove ? Operation::MakeRemoveTag(options.name) : operation},
+                        options.commit.json);
 }
 
 const CommandRegistration kRegistration(
@@ -99,7 +100,9 @@ const CommandRegistration kRegistration(
                      "Revision number or tag (default: the current revision)")
           .RejectEmptyValue();
       command.AddFlag("-d,--delete", options->remove, "Remove the tag");
-      command.AddFlag("-f,--force", options->force, "Move the tag if it exists");
+      command.AddFlag("-f,--force", options->force, "Move an existing tag to a newer revision");
+      command.AddFlag("--move-back", options->move_back,
+                      "Move it even to an older one; mounts that follow it then refuse new jobs");
       command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
       command.AddExample("zenith tag http://replica:8000 --trust root.pub");
       command.AddExample("zenith tag /sw");

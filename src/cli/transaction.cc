@@ -133,6 +133,7 @@ StatusOr<WorkDirectory> PrepareWork(TransactionOptions& options, const MountedPa
   }
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json mount_status, FetchMountStatus(target.mount_point));
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  options.commit.client.start_revision = origin->base_manifest().revision;
   const DraftStore store(*origin);
   ZENITH_RETURN_IF_ERROR(CheckSameRepository(store, target, mount_status));
   ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> writable_paths,

@@ -10,6 +10,8 @@ using Type = Operation::Type;
 
 constexpr size_t kMaxDescriptionBytes = 800;
 constexpr size_t kMaxExpiredRevisionCount = size_t{1} << 20;
+// The value of the field `overwrite` that also encodes `may_move_back`.
+constexpr uint64_t kMoveBackMode = 2;
 
 Operation MakeOperation(Type type, TreePath path = {}) {
   Operation operation;
@@ -28,7 +30,7 @@ void WriteOperation(ByteWriter& writer, const Operation& operation) {
   if (operation.type == Type::kCopy) WriteTreePath(writer, operation.source_path);
   if (HasTagField(operation.type)) writer.WriteString(operation.tag);
   if (HasRevisionFields(operation.type)) {
-    writer.WriteVarint(operation.overwrite ? 1 : 0);
+    writer.WriteVarint(operation.may_move_back ? kMoveBackMode : uint64_t{operation.overwrite});
     writer.WriteVarint(operation.revision ? 1 : 0);
     if (operation.revision) writer.WriteVarint(*operation.revision);
   }
@@ -47,7 +49,9 @@ Operation ReadOperation(ByteReader& reader) {
   if (operation.type == Type::kCopy) operation.source_path = ReadTreePath(reader);
   if (HasTagField(operation.type)) operation.tag = reader.ReadString(kMaxNameBytes);
   if (HasRevisionFields(operation.type)) {
-    operation.overwrite = ReadBool(reader);
+    const uint64_t mode = reader.ReadVarint(operation.type == Type::kSetTag ? kMoveBackMode : 1);
+    operation.overwrite = mode != 0;
+    operation.may_move_back = mode == kMoveBackMode;
     if (ReadBool(reader)) operation.revision = reader.ReadVarint();
   }
   if (operation.type == Type::kSetMessage) {

@@ -72,6 +72,8 @@ struct Operation {
   std::string tag;
   // Whether kCopy and kSetTag may replace an existing path or tag.
   bool overwrite = true;
+  // Whether kSetTag, with `overwrite`, may move the tag to an older revision.
+  bool may_move_back = false;
   std::string key_list;
   std::vector<uint64_t> expired_revisions;
   std::string message;  // Without NUL.

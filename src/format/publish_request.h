@@ -20,8 +20,9 @@ inline constexpr std::string_view kResponseChecksumHeader = "Zenith-Checksum";
 // Likewise, the result of SignResponse. Origins up to 0.3.0 omit it.
 inline constexpr std::string_view kResponseSignatureHeader = "Zenith-Signature";
 inline constexpr size_t kMaxResponseSignatureCount = 8;
-// On a request: the publisher's clock, in Unix seconds. It can only delay the expiry of a revision.
-inline constexpr std::string_view kPublisherTimeHeader = "Zenith-Time";
+// On a request: the origin's revision when the command began, which may precede the session. It can
+// only add conflicts. Publishers up to 0.4.0 omit it.
+inline constexpr std::string_view kStartRevisionHeader = "Zenith-Start-Revision";
 
 // The origin answers with this code if it does not know the session, as after a restart. The client
 // then begins another one with the same publish id.
@@ -57,6 +58,7 @@ struct PublishRequest {
     kCollectGarbage = 6,  // The collector's parameters, answered by CollectReply.
     kDeleteTraces = 7,    // DeleteTracesMessage, answered by DeleteTracesReply.
     kPurge = 8,           // PurgeRequest, answered by CollectReply.
+    kGetHeadAge = 9,  // A revision number, answered by milliseconds, both in decimal.
   };
 
   Type type = Type::kBegin;

@@ -197,10 +197,10 @@ TEST_F(CommitTest, ATagBelongsToItsLastSetterWhicheverRevisionItNames) {
   ASSERT_OK(commit(nullptr, Operation::MakeExpireRevisions({revision + 1})));
   EXPECT_THAT(commit(&alice, Operation::MakeSetTag("stable", 0, true)), is_denied);
   EXPECT_THAT(commit(&alice, Operation::MakeRemoveTag("stable")), is_denied);
-  EXPECT_OK(commit(&bob, Operation::MakeSetTag("stable", 0, true)));
+  EXPECT_OK(commit(&bob, Operation::MakeSetTag("stable", std::nullopt, true)));
   EXPECT_OK(commit(&bob, Operation::MakeRemoveTag("stable")));
-  ASSERT_OK(commit(&alice, Operation::MakeSetTag("stable", 0, false)));
-  ASSERT_OK(commit(nullptr, Operation::MakeSetTag("stable", revision, true)));
+  ASSERT_OK(commit(&alice, Operation::MakeSetTag("stable", std::nullopt, false)));
+  ASSERT_OK(commit(nullptr, Operation::MakeSetTag("stable", std::nullopt, true)));
   EXPECT_THAT(commit(&alice, Operation::MakeRemoveTag("stable")), is_denied);
 }
 

@@ -145,7 +145,7 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
           std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
           {request.change_set, principal, request.publish_id, revision,
            Timestamp::FromUnixNanoseconds(GetUnixNanoseconds()), request.dry_run, base_root,
-           replication_.get()->GetCorrectedUnixSeconds(request.publisher_unix_seconds)}));
+           request.start_revision, head_age_clock_.GetAgeMilliseconds(head->manifest.revision)}));
   if (purge != nullptr) {
     draft.manifest.purge_revision = revision;
   } else if (!request.dry_run) {
@@ -176,6 +176,7 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   if (absl::IsNotFound(status)) return status;
   if (!status.ok()) return Status(StatusCode::kUnknown, status.message());
 
+  head_age_clock_.ObserveHead();
   history_.AddCommit(draft.record, tree_changed);
   commit_seconds.Observe(ToSeconds(GetMonotonicTime() - start_time));
   LogInfo("committed revision {} for {}: {}", revision, Quote(principal.name),

@@ -9,6 +9,7 @@
 #include "format/publish_messages.h"
 #include "origin/authorization.h"
 #include "origin/commit_history.h"
+#include "origin/head_age_clock.h"
 #include "origin/purge/purge_builder.h"
 #include "origin/replication.h"
 #include "origin/signing_keys.h"
@@ -21,7 +22,7 @@ struct CommitRequest {
   ChangeSet change_set;
   bool dry_run = false;
   uint64_t purge_revision = 0;  // Of the manifest at which the content was prepared.
-  int64_t publisher_unix_seconds = 0;
+  uint64_t start_revision = 0;  // The current one when the publisher's command began.
 };
 
 // Thread-safe. The references must outlive it.
@@ -50,6 +51,8 @@ class Committer {
   StatusOr<PurgeReport> Purge(const PublicKey& signer, const PurgeRequest& request,
                               const StoredCopies& copies, const std::stop_token& stop_token);
 
+  HeadAgeClock& head_age_clock() { return head_age_clock_; }
+
  private:
   // Fetches a committed object from the replicas if it is absent or corrupt here.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
@@ -71,6 +74,7 @@ class Committer {
   const std::optional<uint64_t> lifetime_seconds_;
   // Not shared with verification, where a large publish would evict the catalogs near the root.
   const TreeReader reader_;
+  HeadAgeClock head_age_clock_{repository_};
 
   Mutex mutex_;  // The commit lock. After recovery, it also guards the head.
   CommitHistory history_ ABSL_GUARDED_BY(mutex_);

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "http/url.h"
-#include "origin/retention_clock.h"
 #include "replica/garbage_collector.h"
 #include "replica/repository.h"
 #include "replica/status_query.h"
@@ -45,9 +44,11 @@ StatusOr<CollectReport> CollectOnReplica(HttpClient& http, const std::string& ur
 }
 
 StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& key,
-                                  int64_t now_unix_seconds) {
+                                  bool may_expire) {
   ZENITH_ASSIGN_OR_RETURN(const auto client, OriginClient::Begin(options.client, key));
   const Manifest& manifest = client->base_manifest();
+  const StatusOr<uint64_t> head_age_ms = client->FetchHeadAgeMilliseconds();
+  if (!absl::IsInvalidArgument(head_age_ms.status())) ZENITH_RETURN_IF_ERROR(head_age_ms.status());
   const TreeReader reader([&](const ObjectRef& object) { return client->GetObject(object); });
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
@@ -55,8 +56,12 @@ StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& ke
 
   GcResult result;
   result.revision = manifest.revision;
-  result.expired_revisions =
-      SelectExpiredRevisions(records, tags, now_unix_seconds, options.retention_period);
+  if (!head_age_ms.ok() && options.retention_period != Duration::zero()) {
+    result.warning = "no revision expires: --keep needs an origin after 0.4.0, which records its run time";
+  } else if (may_expire && !records.empty()) {
+    result.expired_revisions = SelectExpiredRevisions(
+        records, tags, records.back().run_time_ms + head_age_ms.value_or(0), options.retention_period);
+  }
   CollectOptions collect_options = MakeCollectOptions(options);
   if (options.client.dry_run) {
     collect_options.expiring_revisions = result.expired_revisions;
@@ -73,55 +78,34 @@ StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& ke
   return result;
 }
 
-StatusOr<GcResult> CollectOnOrigin(HttpClient& http, const NodeStatus& origin,
-                                   const GcOptions& options, const PrivateKey& key) {
-  // No clock error can shorten a retention period of zero.
-  const RetentionTime now = options.retention_period == Duration::zero()
-                                ? RetentionTime{origin.unix_seconds}
-                                : FetchRetentionTime(http, origin, options.client.stop_token);
-  StatusOr<GcResult> result = ExpireAndSweep(options, key, now.unix_seconds);
-  if (absl::IsResourceExhausted(result.status())) {
-    // Expiring revisions needs space for a commit. At time 0 nothing expires, so this only sweeps.
-    ZENITH_RETURN_IF_ERROR(ExpireAndSweep(options, key, /*now_unix_seconds=*/0).status());
-    result = ExpireAndSweep(options, key, now.unix_seconds);
-  }
-  if (result.ok()) result->clock_warning = now.warning;
-  return result;
+StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& key) {
+  StatusOr<GcResult> result = ExpireAndSweep(options, key, /*may_expire=*/true);
+  if (!absl::IsResourceExhausted(result.status())) return result;
+  // Expiring revisions needs space for a commit.
+  ZENITH_RETURN_IF_ERROR(ExpireAndSweep(options, key, /*may_expire=*/false).status());
+  return ExpireAndSweep(options, key, /*may_expire=*/true);
 }
 
 }  // namespace
 
 std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
                                              const std::map<std::string, uint64_t>& tags,
-                                             int64_t now_unix_seconds, Duration retention_period) {
-  const int64_t cutoff =
-      now_unix_seconds - std::chrono::ceil<std::chrono::seconds>(retention_period).count();
-  // No clock error can shorten a retention period of zero.
-  const auto is_before_cutoff = [&](const RevisionRecord& record) {
-    return record.publish_unix_seconds <= cutoff &&
-           (record.corrected_unix_seconds <= cutoff || retention_period == Duration::zero());
-  };
+                                             uint64_t run_time_ms, Duration retention_period) {
+  const auto retention_ms =
+      static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(retention_period).count());
+  if (run_time_ms < retention_ms) return {};
+  // The newest revision that was committed before the retention period. Its predecessors were too,
+  // even if an origin up to 0.4.0 has reset the run time since.
+  uint64_t cutoff_revision = 0;
+  for (const RevisionRecord& record : records) {
+    if (record.run_time_ms <= run_time_ms - retention_ms) cutoff_revision = record.revision;
+  }
   std::set<uint64_t> tagged_revisions;
   for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
   std::vector<uint64_t> expired_revisions;
-  // A revision counts as replaced at the time of the next record that is not dated before
-  // `latest_time`; an earlier date means that the clock was set back. A date in the future retains
-  // only the preceding revision, not all later ones.
-  int64_t latest_time = 0;
-  size_t expired_count = 0;
-  for (size_t index = 0; index < records.size(); ++index) {
-    const int64_t time = records[index].publish_unix_seconds;
-    if (time < latest_time || time > now_unix_seconds) continue;
-    latest_time = time;
-    if (is_before_cutoff(records[index])) expired_count = index;
-  }
-  for (size_t index = 0; index < expired_count; ++index) {
-    const RevisionRecord& record = records[index];
-    // The first retained revision as of which `record` was neither current nor tagged.
-    const auto successor = std::ranges::lower_bound(
-        records, std::max(record.revision + 1, record.untagged_by), {}, &RevisionRecord::revision);
-    if (std::cmp_less_equal(successor - records.begin(), expired_count) &&
-        is_before_cutoff(*successor) && !tagged_revisions.contains(record.revision)) {
+  for (const RevisionRecord& record : records) {
+    if (record.revision < cutoff_revision && record.untagged_by <= cutoff_revision &&
+        !tagged_revisions.contains(record.revision)) {
       expired_revisions.push_back(record.revision);
     }
   }
@@ -133,7 +117,7 @@ StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) 
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,
                           FetchStatusWithRetries(*http, url, options.client));
-  if (status.role == kOriginRole) return CollectOnOrigin(*http, status, options, key);
+  if (status.role == kOriginRole) return CollectOnOrigin(options, key);
   GcResult result;
   result.revision = status.revision.value_or(0);
   ZENITH_ASSIGN_OR_RETURN(result.report, CollectOnReplica(*http, url, options, key));

@@ -16,7 +16,8 @@ namespace zenith {
 
 struct GcOptions {
   OriginClientOptions client;  // Its url may also name a replica, which expires nothing.
-  // Every revision that was current or tagged during this period stays, for pinned jobs.
+  // Every revision that was current or tagged during this much run time of the origin stays, for
+  // pinned jobs.
   Duration retention_period = std::chrono::days(14);
   Duration grace_period = kDefaultGracePeriod;
 };
@@ -25,16 +26,15 @@ struct GcResult {
   uint64_t revision = 0;  // The node's revision afterwards.
   std::vector<uint64_t> expired_revisions;
   bool is_confirmed = true;  // False if too few replicas serve the revision that expired them.
-  // Why fewer revisions may have expired than the origin's clock implies.
-  std::string clock_warning;
+  std::string warning;  // Why no revision could expire.
   CollectReport report;
 };
 
 // Returns the revisions of `records`, which ascend, that were neither current nor tagged within
-// `retention_period` before `now_unix_seconds`.
+// `retention_period` before the origin's cumulative run time reached `run_time_ms`.
 std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
                                              const std::map<std::string, uint64_t>& tags,
-                                             int64_t now_unix_seconds, Duration retention_period);
+                                             uint64_t run_time_ms, Duration retention_period);
 
 // `key` is a publisher key for the whole tree. Blocks until the node has finished.
 StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key);

@@ -8,17 +8,17 @@ namespace {
 
 using testing::ElementsAre;
 
-// Revision N is published at `times[N]`. It is time 1000, and the retention period is 100 seconds.
-std::vector<uint64_t> SelectExpired(const std::vector<int64_t>& times,
+// Revision N is committed at run time `times[N]`. It is now 1000, and the retention period is 100.
+std::vector<uint64_t> SelectExpired(const std::vector<uint64_t>& times,
                                     const std::map<std::string, uint64_t>& tags = {},
                                     const std::map<uint64_t, uint64_t>& untagged_by = {}) {
   std::vector<RevisionRecord> records;
   records.reserve(times.size());
-  for (const int64_t time : times) {
-    records.push_back({.revision = records.size(), .publish_unix_seconds = time});
+  for (const uint64_t time : times) {
+    records.push_back({.revision = records.size(), .run_time_ms = time});
   }
   for (const auto& [revision, successor] : untagged_by) records[revision].untagged_by = successor;
-  return SelectExpiredRevisions(records, tags, 1000, std::chrono::seconds(100));
+  return SelectExpiredRevisions(records, tags, 1000, std::chrono::milliseconds(100));
 }
 
 TEST(SelectExpiredRevisionsTest, KeepsTagsAndWhatWasCurrentWithinRetentionPeriod) {
@@ -27,16 +27,16 @@ TEST(SelectExpiredRevisionsTest, KeepsTagsAndWhatWasCurrentWithinRetentionPeriod
 
 TEST(SelectExpiredRevisionsTest, CountsRetentionFromLossOfTag) {
   EXPECT_THAT(SelectExpired({10, 20, 30, 900, 901}, {}, {{0, 4}, {1, 3}}), ElementsAre(1, 2));
-  // Revision 4 took the tag while the clock was set back.
-  EXPECT_THAT(SelectExpired({10, 20, 30, 990, 5}, {}, {{0, 4}}), ElementsAre(1));
+  // An origin of 0.4.0 committed revision 4, and the run time has counted from there.
+  EXPECT_THAT(SelectExpired({10, 20, 30, 990, 0, 901}, {}, {{0, 4}, {1, 5}}), ElementsAre(0, 2, 3));
 }
 
-TEST(SelectExpiredRevisionsTest, KeepsRecentRevisionsAfterClockWasSetBack) {
-  EXPECT_THAT(SelectExpired({10, 20, 990, 5, 6, 7}), ElementsAre(0));
-}
-
-TEST(SelectExpiredRevisionsTest, TimeInFutureRetainsOnlyItsPredecessor) {
-  EXPECT_THAT(SelectExpired({10, 99999, 30, 40}), ElementsAre(1, 2));
+TEST(SelectExpiredRevisionsTest, RecordsWithoutRunTimeWaitForWholeRetentionPeriod) {
+  const std::vector<RevisionRecord> records = {{.revision = 0, .run_time_ms = 5000}, {.revision = 1}, {.revision = 2}};
+  const std::chrono::milliseconds retention_period(100);
+  EXPECT_THAT(SelectExpiredRevisions(records, {}, 99, retention_period), ElementsAre());
+  EXPECT_THAT(SelectExpiredRevisions(records, {}, 100, retention_period), ElementsAre(0, 1));
+  EXPECT_THAT(SelectExpiredRevisions(records, {}, 0, Duration::zero()), ElementsAre(0, 1));
 }
 
 }  // namespace

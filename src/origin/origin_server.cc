@@ -165,10 +165,9 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
 HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
   static Gauge& index_keys =
       GetGauge("zenith_origin_index_keys", "Keys in the deduplication index.");
-  const uint64_t publisher_unix_seconds =
-      ParseUint64(request.headers.Get(kPublisherTimeHeader).value_or("")).value_or(0);
-  StatusOr<std::string> reply =
-      publish_service_->HandleRequest(request.body, static_cast<int64_t>(publisher_unix_seconds));
+  const uint64_t start_revision =
+      ParseUint64(request.headers.Get(kStartRevisionHeader).value_or("")).value_or(UINT64_MAX);
+  StatusOr<std::string> reply = publish_service_->HandleRequest(request.body, start_revision);
   const StatusCode code = reply.status().code();
   index_keys.Set(static_cast<double>(index_->GetKeyCount()));
   GetCounter("zenith_origin_publish_requests_total", "Requests of the publish protocol.",

@@ -37,7 +37,7 @@ PublishService::PublishService(const Dependencies& dependencies)
       index_thread_(std::bind_front(&PublishService::CatchUpIndex, this)) {}
 
 StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
-                                                    int64_t publisher_unix_seconds) {
+                                                    uint64_t start_revision) {
   ZENITH_ASSIGN_OR_RETURN(const SignedPublishRequest signed_request, DecodePublishRequest(body));
   const PublishRequest& request = signed_request.request;
   ZENITH_RETURN_IF_ERROR(dependencies_.replication.CheckReady());
@@ -58,7 +58,7 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
       return "";
     case RequestType::kCommit: {
       ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, CommitChangeSet(*session, principal, request,
-                                                                       publisher_unix_seconds));
+                                                                       start_revision));
       if (reply.state == State::kConfirmed) {
         sessions_.FinishSession(*session, MakeVerifier(), GetMonotonicTime());
         reader_.cache()->Trim(kIdleCatalogCacheBytes);
@@ -78,6 +78,11 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
                                              session->dry_run, request.message));
     case RequestType::kDeleteTraces:
       return DeleteTraces(*session, principal, request.message);
+    case RequestType::kGetHeadAge: {
+      const std::optional<uint64_t> revision = ParseUint64(request.message);
+      if (!revision) return InvalidArgumentError("the message is not a revision number");
+      return std::to_string(dependencies_.committer.head_age_clock().GetAgeMilliseconds(*revision));
+    }
     default:
       sessions_.RemoveSession(session->id);
       return "";
@@ -107,7 +112,7 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
   ZENITH_ASSIGN_OR_RETURN(
       const std::shared_ptr<PublishSession> session,
       sessions_.AddSession({"", request.signer, message.publish_id, message.dry_run,
-                            std::move(verifier), head->manifest.purge_revision},
+                            std::move(verifier), head->manifest.purge_revision, head->manifest.revision},
                            request.request.session_id, GetMonotonicTime()));
   return EncodeMessage(BeginReply{session->id, head->text});
 }
@@ -190,11 +195,15 @@ Status PublishService::CheckFreeSpace(uint64_t upload_bytes) {
 StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
                                                       const Principal& principal,
                                                       const PublishRequest& request,
-                                                      int64_t publisher_unix_seconds) {
+                                                      uint64_t start_revision) {
   CommitRequest commit{
       session.signer, session.publish_id, {}, session.dry_run, session.purge_revision};
-  commit.publisher_unix_seconds = publisher_unix_seconds;
   ZENITH_ASSIGN_OR_RETURN(commit.change_set, DecodeChangeSet(request.message));
+  commit.start_revision = std::min(start_revision, session.start_revision);
+  // The base revision of a tree edit may predate the command, as with --base or in a transaction.
+  if (std::ranges::none_of(commit.change_set.operations, &Operation::EditsTree)) {
+    commit.start_revision = std::min(commit.start_revision, commit.change_set.base_revision);
+  }
   ZENITH_ASSIGN_OR_RETURN(std::optional<CommitReply> reply,
                           dependencies_.committer.CheckRequest(commit));
   if (!reply) {

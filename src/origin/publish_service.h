@@ -31,7 +31,8 @@ class PublishService {
 
   // Authenticates and executes the encoded PublishRequest `body`, and returns the encoded reply.
   // Blocks on the disk, and for at most a few seconds on verification or the replicas.
-  StatusOr<std::string> HandleRequest(std::string_view body, int64_t publisher_unix_seconds);
+  // `start_revision` is the value of kStartRevisionHeader, or UINT64_MAX without one.
+  StatusOr<std::string> HandleRequest(std::string_view body, uint64_t start_revision);
 
  private:
   std::unique_ptr<TreeVerifier> MakeVerifier();
@@ -43,7 +44,7 @@ class PublishService {
   Status CheckFreeSpace(uint64_t upload_bytes);
   StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
                                         const PublishRequest& request,
-                                        int64_t publisher_unix_seconds);
+                                        uint64_t start_revision);
   // Starts `task`, a collection or a purge, unless `request` repeats the one that started the
   // latest. Returns an encoded CollectReply.
   StatusOr<std::string> PollMaintenance(

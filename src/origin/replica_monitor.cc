@@ -90,16 +90,6 @@ bool ReplicaMonitor::HasQuorumSince(MonotonicTime time) const {
                                      GetConfirmationQuorum(replicas_.size());
 }
 
-int64_t ReplicaMonitor::GetMedianUnixSeconds() const {
-  const MutexLock lock(mutex_);
-  std::vector<int64_t> times;
-  for (const Replica& replica : replicas_) {
-    if (replica.status) times.push_back(replica.status->unix_seconds);
-  }
-  std::ranges::sort(times);
-  return times.empty() ? 0 : times[(times.size() - 1) / 2];
-}
-
 MonotonicTime ReplicaMonitor::GetQuorumTime() const {
   const MutexLock lock(mutex_);
   return quorum_time_;

@@ -57,8 +57,6 @@ class ReplicaMonitor {
   // An error if another origin has established a later epoch.
   Status CheckEpochIsCurrent() const;
 
-  // Returns the lower median of the clocks in the replicas' latest statuses, or 0 without any.
-  int64_t GetMedianUnixSeconds() const;
   // Returns the latest time by which no other origin can have confirmed a publish.
   MonotonicTime GetQuorumTime() const;
 

@@ -6,7 +6,6 @@
 #include "base/log_throttle.h"
 #include "base/logging.h"
 #include "base/mutex.h"
-#include "origin/clock_watermark.h"
 #include "origin/loss_detector.h"
 #include "origin/next_revision.h"
 #include "origin/pending_manifest.h"
@@ -98,14 +97,6 @@ class ReplicationImpl final : public Replication {
                      epochs_.GetEpoch().value_or(Epoch()).first_revision});
   }
 
-  int64_t GetCorrectedUnixSeconds(int64_t publisher_unix_seconds) override {
-    // Unlike a publisher's clock, the median tolerates one clock that is ahead.
-    const int64_t other_unix_seconds =
-        HasReplicas() ? monitor_.GetMedianUnixSeconds() : publisher_unix_seconds;
-    const int64_t unix_seconds = std::max(clock_watermark_.UpdateUnixSeconds(), other_unix_seconds);
-    return unix_seconds > GetUnixSeconds() + kMaxIgnoredSkewSeconds ? unix_seconds : 0;
-  }
-
   Status Commit(std::string_view manifest_text) override {
     const MutexLock lock(commit_mutex_);
     ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, AllocateRevision());
@@ -135,7 +126,6 @@ class ReplicationImpl final : public Replication {
     }
     ZENITH_RETURN_IF_ERROR(status);
     if (HasReplicas()) monitor_.SetHeadRevision(revision);
-    clock_watermark_.ResetReadings();
     IssueTimestamp();
     service_.StartServing();
     service_.NotifyHeadChanged();
@@ -213,8 +203,6 @@ class ReplicationImpl final : public Replication {
   }
 
   void IssueTimestamp() {
-    // The stored timestamp may be the only record of a later time.
-    clock_watermark_.UpdateUnixSeconds();
     if (!CheckReady().ok()) return;
     const std::vector<PrivateKey> keys = options_.get_signing_keys();
     // An origin that is cut off from its replicas may have been replaced.
@@ -387,7 +375,6 @@ class ReplicationImpl final : public Replication {
                            stop_token_};
   RepositoryService service_{&repository_, &repairer_, kOriginRole,
                              [this](NodeStatus& status) { AddStatus(status); }};
-  ClockWatermark clock_watermark_{repository_, service_.timestamps().GetIssueUnixSeconds()};
   Synchronizer synchronizer_{&repository_,
                              {.trusted_root = options_.trusted_root,
                               .own_signing_keys = ListPublicKeys(),

@@ -73,10 +73,6 @@ class Replication {
   // Callers serialize each pair of AllocateRevision and Commit.
   virtual StatusOr<uint64_t> AllocateRevision() = 0;
 
-  // Returns RevisionRecord::corrected_unix_seconds for the next revision. The evidence is the
-  // replicas' clocks, this clock's readings since the last commit, and `publisher_unix_seconds`.
-  virtual int64_t GetCorrectedUnixSeconds(int64_t publisher_unix_seconds) = 0;
-
   // Repository::Commit for the allocated number, after which the replicas are watched for it.
   virtual Status Commit(std::string_view manifest_text) = 0;
 

@@ -8,6 +8,7 @@
 #include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
 #include "catalog/walk_budget.h"
+#include "origin/tag_operation.h"
 #include "publish/review/link_guard.h"
 
 namespace zenith {
@@ -111,7 +112,8 @@ class RevisionBuilder {
         manifest.revision,       manifest.root,       manifest.publish_unix_seconds,
         request_.principal.name, request_.publish_id, DescribeChangeSet(request_.change_set)};
     draft_.record.key_list_number = head_.key_list.number;
-    draft_.record.corrected_unix_seconds = request_.corrected_unix_seconds;
+    ZENITH_ASSIGN_OR_RETURN(const auto head_record, index_.FindRevision(head_.manifest.revision));
+    draft_.record.run_time_ms = (head_record ? head_record->run_time_ms : 0) + request_.head_age_ms;
     for (const Operation& operation : request_.change_set.operations) {
       if (operation.type == Type::kSetMessage) draft_.record.message = operation.message;
     }
@@ -125,36 +127,7 @@ class RevisionBuilder {
     if (operation.type == Type::kExpireRevisions) {
       return ExpireRevisions(operation.expired_revisions);
     }
-    ZENITH_ASSIGN_OR_RETURN(const std::string owner, AuthorizeTagChange(operation));
-    ZENITH_RETURN_IF_ERROR(index_.RecordTagLoss(writer_, operation.tag, request_.revision));
-    if (operation.type == Type::kRemoveTag) return index_.RemoveTag(writer_, operation.tag);
-    const uint64_t revision = operation.revision.value_or(request_.revision);
-    ZENITH_RETURN_IF_ERROR(index_.GetRevision(revision).status());
-    ZENITH_RETURN_IF_ERROR(index_.SetTag(writer_, operation.tag, revision));
-    return index_.SetTagOwner(writer_, operation.tag, owner);
-  }
-
-  // Tags share one namespace, so a publisher with a path prefix may move or remove only those that
-  // it set last. Returns the tag's owner after `operation`.
-  StatusOr<std::string> AuthorizeTagChange(const Operation& operation) const {
-    ZENITH_RETURN_IF_ERROR(ValidateTagName(operation.tag));
-    const Principal& principal = request_.principal;
-    ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, index_.FindTag(operation.tag));
-    if (!revision || (operation.overwrite && principal.OwnsWholeTree())) return principal.name;
-    // index_ already has the record of this change, which must not count as the tag's origin.
-    ZENITH_ASSIGN_OR_RETURN(std::string owner,
-                            index_.GetTagOwner(operation.tag, head_.manifest.revision));
-    if (operation.type == Type::kSetTag && revision == operation.revision) return owner;
-    if (!operation.overwrite) {
-      return AlreadyExistsError(
-          "tag {} already names revision {}; `publish --move-tag` or `tag --force` moves it",
-          Quote(operation.tag), *revision);
-    }
-    if (owner == principal.name) return owner;
-    return PermissionDeniedError(
-        "publisher {} may not change tag {}, which {} has set; that needs the prefix /",
-        Quote(principal.name), Quote(operation.tag),
-        owner.empty() ? "an unknown publisher" : Quote(owner));
+    return ApplyTagOperation(index_, writer_, head_.manifest.revision, request_, operation);
   }
 
   Status ExpireRevisions(std::vector<uint64_t> revisions) {

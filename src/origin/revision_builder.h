@@ -30,7 +30,9 @@ struct RevisionRequest {
   // The content of a dry run was never uploaded, so an empty directory stands in for it.
   bool dry_run = false;
   ObjectRef base_root;                 // The root catalog of change_set.base_revision.
-  int64_t corrected_unix_seconds = 0;  // See RevisionRecord.
+  // A tag that a later revision has changed is a conflict.
+  uint64_t start_revision = 0;
+  uint64_t head_age_ms = 0;  // See HeadAgeClock.
 };
 
 // Writes nothing, so a refused change leaves no trace.

@@ -23,6 +23,7 @@ struct PublishSession {
   bool dry_run = false;
   std::unique_ptr<TreeVerifier> verifier;
   uint64_t purge_revision = 0;  // Of the manifest at which the session began.
+  uint64_t start_revision = 0;  // Likewise.
 };
 
 // A session id is random and lives in memory only, so a recorded request is worthless in any other

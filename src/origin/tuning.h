@@ -60,8 +60,8 @@ inline constexpr Duration kRecoveryStopTimeout = 5s;
 inline constexpr std::chrono::milliseconds kEpochCloseTimeout{1'000};
 // How often the origin checks whether a new timestamp is due.
 inline constexpr std::chrono::milliseconds kTimestampIssueInterval{1'000};
-// `gc` neither reports nor corrects a smaller difference between two clocks.
-inline constexpr int64_t kMaxIgnoredSkewSeconds = 60;
+// A crash of the origin delays the expiry of revisions by up to this long, besides the downtime.
+inline constexpr std::chrono::milliseconds kHeadAgeStoreInterval{60'000};
 
 // Learning traces.
 

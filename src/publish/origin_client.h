@@ -36,6 +36,8 @@ struct OriginClientOptions {
   // The manifest's `purge_revision` when the command began, if that was before this client. After a
   // later purge, a new session sends no content: the origin cannot tell that it predates the purge.
   std::optional<uint64_t> purge_revision;
+  // Likewise its `revision`. A commit that changes a tag conflicts with later changes of that tag.
+  std::optional<uint64_t> start_revision;
   // Makes every call return Cancelled soon.
   std::stop_token stop_token;
   OriginTrustOptions trust;
@@ -97,6 +99,10 @@ class OriginClient {
   virtual StatusOr<std::string> CollectGarbage(std::string_view parameters) = 0;
   // Likewise for an encoded PurgeRequest.
   virtual StatusOr<std::string> Purge(std::string_view request) = 0;
+
+  // Returns how long the origin has run since it committed base_manifest, or 0 after a later commit.
+  // An origin up to 0.4.0 answers with InvalidArgument.
+  virtual StatusOr<uint64_t> FetchHeadAgeMilliseconds() = 0;
 
   // Deletes learned traces, and returns their number. Needs a key that may write `message.path`.
   virtual StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) = 0;

@@ -28,11 +28,6 @@ std::string TimestampStore::GetTimestamp() const {
   return bytes_;
 }
 
-int64_t TimestampStore::GetIssueUnixSeconds() const {
-  const MutexLock lock(mutex_);
-  return selector_.newest().value_or(SignedTimestamp()).issue_unix_seconds;
-}
-
 HttpResponse TimestampStore::BuildResponse() const {
   std::string bytes = GetTimestamp();
   if (bytes.empty()) return MakeErrorResponse(NotFoundError("this server holds no timestamp"));

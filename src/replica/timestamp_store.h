@@ -22,8 +22,6 @@ class TimestampStore {
 
   // Empty if there is none. For a moment after a commit, it names the previous manifest.
   std::string GetTimestamp() const;
-  // Of the newest timestamp that was offered or found at the start, or 0.
-  int64_t GetIssueUnixSeconds() const;
   HttpResponse BuildResponse() const;
 
   // For a replica. Ignores `bytes` unless it is a newer timestamp of the stored manifest.

@@ -31,7 +31,7 @@ class Administrator:
         self._choose_revision = choose_revision
         self._publisher_key = keys / "publisher.key"
         self._root_key, self._signing_key = keys / "root.key", keys / SIGNING_KEY_FILES[0]
-        self._key_count = self._signing_rotation_count = 0
+        self._key_count = self._signing_rotation_count = self._highest_tag_target = 0
 
     def run(self, stop: threading.Event, generator: random.Random) -> None:
         operations = [self._roll_back, self._collect_garbage, self._rotate_signing_key,
@@ -57,8 +57,10 @@ class Administrator:
                       area=area, target_revision=target)
 
     def _move_tag(self, generator: random.Random) -> None:
-        record_update(self._log, "tag", ["tag", self._origin_url, "stable", "--force",
-                                         self._choose_revision(generator),
+        target = self._choose_revision(generator)
+        option = "--move-back" if target < self._highest_tag_target else "--force"
+        self._highest_tag_target = max(self._highest_tag_target, target)
+        record_update(self._log, "tag", ["tag", self._origin_url, "stable", option, target,
                                          "--key", self._publisher_key])
 
     def _collect_garbage(self, generator: random.Random) -> None:

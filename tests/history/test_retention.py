@@ -8,6 +8,7 @@ import struct
 import pytest
 
 from harness import run_zenith
+from harness.run_time import add_run_time
 
 from .nodes import build_clock_library, make_clock_environment
 from .repository import Repository
@@ -59,31 +60,33 @@ def test_gc_keeps_revisions_that_were_replaced_while_the_clock_was_set_back(
             mount.path / f".zenith/revisions/{revision}/release", generate_release(seed))
 
 
-def test_retention_counts_from_the_replacement_of_a_revision(cluster, set_origin_clock):
+def test_retention_counts_from_the_replacement_of_a_revision(cluster):
     """A job may start on a revision that was published long before `--keep`."""
+    cluster.start_origin()
     first, second = (cluster.publish(generate_release(seed), "release")["revision"]
                      for seed in range(2))
-    set_origin_clock(100)
+    add_run_time(cluster.origin, 100)
     cluster.publish(generate_release(2), "release")
-    set_origin_clock(113)
+    add_run_time(cluster.origin, 13)
     assert collect_garbage(cluster, "--grace", "0") == [0, first]
     mount = cluster.start_mount()
     job = run_zenith("run", mount.path, "--revision", second, "--",
                      "cat", mount.path / "release/file-0", text=False)
     assert job.stdout == generate_release(1)["file-0"]
-    set_origin_clock(115)
+    add_run_time(cluster.origin, 2)
     assert collect_garbage(cluster, "--grace", "0") == [second]
 
 
 @pytest.mark.parametrize("option", ["--force", "--delete"])
-def test_retention_counts_from_the_loss_of_a_tag(cluster, set_origin_clock, option):
+def test_retention_counts_from_the_loss_of_a_tag(cluster, option):
+    cluster.start_origin()
     tagged = cluster.publish(generate_release(0), "release", "--tag", "stable")["revision"]
     cluster.publish(generate_release(1), "release")
-    set_origin_clock(100)
+    add_run_time(cluster.origin, 100)
     cluster.run_publisher_command("tag", "stable", option)
-    set_origin_clock(113)
+    add_run_time(cluster.origin, 13)
     assert collect_garbage(cluster, "--grace", "0") == [0]
-    set_origin_clock(115)
+    add_run_time(cluster.origin, 2)
     assert tagged in collect_garbage(cluster, "--grace", "0")
 
 
@@ -101,6 +104,7 @@ def test_clock_step_does_not_shorten_the_grace_period(cluster, set_origin_clock,
 
 def test_gc_keeps_a_long_lived_revision_whose_successor_is_backdated(cluster, set_origin_clock):
     cluster.publish(generate_release(0), "release")
+    add_run_time(cluster.origin, 100)
     set_origin_clock(-400)
     cluster.publish(generate_release(1), "release")
     set_origin_clock(100)

@@ -2,7 +2,6 @@
 
 import json
 import os
-import struct
 import subprocess
 import tarfile
 import time
@@ -12,7 +11,6 @@ import pytest
 from harness import ZENITH_BINARY, run_zenith
 from harness.replication import EXIT_UNCONFIRMED, publish, start_group
 from harness.repositories import check_directory, destroy_disk, find_largest_object
-from history.nodes import build_clock_library, make_clock_environment
 from test_damaged_content import decay_pack
 from test_replication import lose_unconfirmed_rotation
 
@@ -39,18 +37,6 @@ def test_replica_repairs_a_decayed_pack_before_it_confirms_a_tag(cluster):
     decay_pack(replica, find_largest_object(replica))
     cluster.run_publisher_command("tag", "stable", "1")
     assert check_directory(cluster, replica, expected_exit_code=None)["damaged"] == 0
-
-
-def test_nothing_expires_early_after_all_clocks_were_behind(cluster, tmp_path):
-    """Z59"""
-    origin = cluster.start_origin()
-    for name in ("first", "second"):
-        publish(cluster, name)
-    (tmp_path / "clock").write_bytes(struct.pack("q", 20 * 86_400))
-    origin.environment = make_clock_environment(build_clock_library(tmp_path), tmp_path / "clock")
-    origin.restart()
-    result = cluster.run_publisher_command("gc", "--json", env={**os.environ, **origin.environment})
-    assert json.loads(result.stdout)["expired_revisions"] == []
 
 
 def test_tag_mount_reads_on_after_the_origin_has_lost_a_purge(cluster):

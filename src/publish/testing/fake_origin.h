@@ -34,6 +34,7 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> Purge(std::string_view /*request*/) override {
     return UnimplementedError("FakeOrigin purges nothing");
   }
+  StatusOr<uint64_t> FetchHeadAgeMilliseconds() override { return 0; }
   StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& /*message*/) override {
     return UnimplementedError("FakeOrigin deletes no traces");
   }

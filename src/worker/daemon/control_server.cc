@@ -183,6 +183,8 @@ nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& 
   status["switch_error"] = GetMessage(switcher_.GetLastOutcome());
   status["inode_count"] = context_.table().GetNodeCount();
   status["problem"] = GetMessage(CheckHealth());
+  const Status tag_status = policy_.CheckTag();
+  status["tag_warning"] = absl::IsFailedPrecondition(tag_status) ? GetMessage(tag_status) : "";
   if (!IsPrivileged(caller)) RemoveErrorsOfOtherUsers(caller.uid, status);
   if (hooks_.add_status) hooks_.add_status(status);
   return status;
@@ -208,7 +210,7 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
   } else {
     revision = policy_.GetJobRevision();
     const Status tag_status = policy_.CheckTag();
-    // A tag is moved back to withdraw a release, and a job may not get less than the live tree.
+    // `zenith tag --move-back` withdraws a release, and a job may not get less than the live tree.
     if (absl::IsOutOfRange(tag_status) && !command.contains("running_job")) return tag_status;
     warning = GetMessage(tag_status);
   }

@@ -79,6 +79,13 @@ Status CheckAge(const nlohmann::json& status, Duration max_age) {
                           ToSeconds(max_age));
 }
 
+// A tag that is removed or has lost a move is a problem of all its followers at once, which a health
+// check must not drain.
+std::string GetFatalProblem(const nlohmann::json& status) {
+  const std::string problem = status.value("problem", "");
+  return problem == status.value("tag_warning", "") ? "" : problem;
+}
+
 StatusOr<std::string> RunChecks(const ProbeOptions& options) {
   AbortMountIfAbandoned(options.mount_point);
   StatusOr<nlohmann::json> status = FetchMountStatus(options.mount_point);
@@ -89,13 +96,13 @@ StatusOr<std::string> RunChecks(const ProbeOptions& options) {
                               !status->value("manifest_age_seconds", nlohmann::json()).is_number();
   const auto is_settled = [&] {
     status = FetchMountStatus(options.mount_point);
-    return !status.ok() || (status->value("problem", "").empty() &&
+    return !status.ok() || (GetFatalProblem(*status).empty() &&
                             (!awaits_contact || CheckAge(*status, options.max_age).ok()));
   };
   PollUntil(is_settled, std::min<Duration>(kRecoveryTimeout, options.timeout / 2),
             kRecoveryTimeout / 30);
   ZENITH_RETURN_IF_ERROR(status.status());
-  if (const std::string problem = status->value("problem", ""); !problem.empty())
+  if (const std::string problem = GetFatalProblem(*status); !problem.empty())
     return UnavailableError("{}", problem);
   const uint64_t revision = status->value("revision", uint64_t{0});
   if (status->value("voided", false)) {
@@ -103,6 +110,8 @@ StatusOr<std::string> RunChecks(const ProbeOptions& options) {
   }
   if (options.max_age > Duration::zero())
     ZENITH_RETURN_IF_ERROR(CheckAge(*status, options.max_age));
+  if (const std::string warning = status->value("tag_warning", ""); !warning.empty())
+    return fmt::format("revision {} ({})", revision, warning);
   if (status->value("fresh", true)) return fmt::format("revision {}", revision);
   return fmt::format("revision {} (may be stale: {})", revision, DescribeOriginAge(*status));
 }

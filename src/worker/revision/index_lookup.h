@@ -15,6 +15,9 @@ StatusOr<Revision> LookUpRevision(const TreeReader& reader, const Manifest& mani
                                   uint64_t number);
 StatusOr<Revision> LookUpTag(const TreeReader& reader, const Manifest& manifest,
                              std::string_view name);
+// Returns TagHistory::highest_revision.
+StatusOr<uint64_t> LookUpHighestTaggedNumber(const TreeReader& reader, const Manifest& manifest,
+                                             const std::string& name);
 
 // False if the index could not be loaded.
 inline bool IsConclusive(const Status& status) { return status.ok() || absl::IsNotFound(status); }

@@ -21,14 +21,22 @@ Status TagFollower::Start() {
   if (options_.start_from_record || (is_offline && GetRevision().number != 0)) {
     // No job may start on a withdrawn revision before the first Update.
     const auto tagged =
-        LookUpTag(catalogs_.local_reader(), tracker_.GetManifest()->manifest, options_.tag);
+        LookUpState(catalogs_.local_reader(), tracker_.GetManifest()->manifest);
     const MutexLock lock(mutex_);
-    if (tagged.ok()) tagged_revision_ = tagged;
+    if (tagged.ok()) tag_state_ = tagged;
     return OkStatus();
   }
   Update(/*may_advance=*/true);
   if (!NeedsUpdate() && GetRevision().number != 0) UpdateRoot().IgnoreError();
   return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
+}
+
+StatusOr<TagFollower::TagState> TagFollower::LookUpState(const TreeReader& reader,
+                                                         const Manifest& manifest) const {
+  TagState state;
+  ZENITH_ASSIGN_OR_RETURN(state.revision, LookUpTag(reader, manifest, options_.tag));
+  ZENITH_ASSIGN_OR_RETURN(state.highest_number, LookUpHighestTaggedNumber(reader, manifest, options_.tag));
+  return state;
 }
 
 Status TagFollower::LoadRecord() {
@@ -53,17 +61,17 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   const MutexLock update_lock(update_mutex_);
   const ManifestPtr manifest = tracker_.GetManifest();
   const TreeReader& reader = catalogs_.blocking_reader();
-  StatusOr<Revision> tagged = LookUpTag(reader, manifest->manifest, options_.tag);
+  StatusOr<TagState> tagged = LookUpState(reader, manifest->manifest);
   MutexLock lock(mutex_);
   const uint64_t recorded_number = recorded_number_;
   const uint64_t followed_number = revision_.number;
   // Before Advance, which would otherwise make the previous result look like a tag that went back.
-  if (tagged.ok()) tagged_revision_ = tagged;
+  if (tagged.ok()) tag_state_ = tagged;
   lock.unlock();
 
-  StatusOr<Revision> next = tagged;
+  StatusOr<Revision> next = tagged.ok() ? StatusOr<Revision>(tagged->revision) : tagged.status();
   if (IsConclusive(tagged.status()) && followed_number < recorded_number &&
-      tagged.value_or(Revision()).number < recorded_number) {
+      next.value_or(Revision()).number < recorded_number) {
     next = LookUpRevision(reader, manifest->manifest, recorded_number);
   }
   const bool has_step = next.ok() && next->number > followed_number && !FindVoidedRevision();
@@ -75,8 +83,8 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   updated_manifest_ = IsConclusive(tagged.status()) ? manifest : nullptr;
   // An outage does not undo the withdrawal of a revision.
   const bool is_withdrawn =
-      tagged_revision_ && tagged_revision_->ok() && (*tagged_revision_)->number < recorded_number_;
-  if (updated_manifest_ != nullptr || !is_withdrawn) tagged_revision_ = std::move(tagged);
+      tag_state_ && tag_state_->ok() && (*tag_state_)->revision.number < recorded_number_;
+  if (updated_manifest_ != nullptr || !is_withdrawn) tag_state_ = std::move(tagged);
   if (!has_step || may_advance) return std::nullopt;
   return Step{manifest, *next};
 }
@@ -167,16 +175,19 @@ bool TagFollower::NeedsUpdate() const {
 
 Status TagFollower::CheckTag(uint64_t live_number) const {
   const MutexLock lock(mutex_);
-  if (!tagged_revision_) return OkStatus();
-  Status status =
-      tagged_revision_->ok() ? OkStatus() : UnavailableError("{}", tagged_revision_->status());
-  if (const uint64_t min_number = std::max(recorded_number_, live_number);
-      status.ok() && (*tagged_revision_)->number < min_number) {
-    status = absl::OutOfRangeError(
-        fmt::format("it names revision {}, and a mount never goes back from {}",
-                    (*tagged_revision_)->number, min_number));
+  if (!tag_state_) return OkStatus();
+  const std::string context = "cannot follow tag " + Quote(options_.tag);
+  if (const Status& status = tag_state_->status(); !status.ok()) {
+    return IsConclusive(status) ? FailedPreconditionError("{}: {}", context, status)
+                                : UnavailableError("{}: {}", context, status);
   }
-  return AddContext(status, "cannot follow tag " + Quote(options_.tag));
+  const TagState& state = **tag_state_;
+  const uint64_t min_number = std::max(recorded_number_, live_number);
+  if (state.revision.number >= min_number) return OkStatus();
+  const std::string message = fmt::format(
+      "{0}: it names revision {1}, and a mount never goes back from {2}; move the tag to revision {2} or later",
+      context, state.revision.number, min_number);
+  return {state.highest_number >= min_number ? StatusCode::kOutOfRange : StatusCode::kFailedPrecondition, message};
 }
 
 std::optional<uint64_t> TagFollower::FindVoidedRevision() const {

@@ -41,8 +41,10 @@ class TagFollower {
   Revision GetRevision() const;
   // True until an Update has succeeded for the adopted manifest.
   bool NeedsUpdate() const;
-  // An error if the last Update failed, or found the tag absent. It is kOutOfRange if the tag is
-  // below the followed revision or below `live_number`.
+  // Returns kUnavailable if the last Update failed. If the tag is below the followed revision or
+  // below `live_number`, returns kOutOfRange if the index records that it was moved back from there.
+  // Otherwise, as after the loss of an unconfirmed move, or if the tag is absent, returns
+  // kFailedPrecondition.
   Status CheckTag(uint64_t live_number) const;
   // An error while only the RevisionFloor has the followed number.
   Status CheckCacheRecord() const;
@@ -52,6 +54,12 @@ class TagFollower {
  private:
   using ManifestPtr = std::shared_ptr<const VerifiedManifest>;
 
+  struct TagState {
+    Revision revision;
+    uint64_t highest_number = 0;  // That the tag has named, according to the same index.
+  };
+
+  StatusOr<TagState> LookUpState(const TreeReader& reader, const Manifest& manifest) const;
   Status LoadRecord();
   Status SaveRecord(const VerifiedManifest& manifest, uint64_t number) const;
   // A purge, or the origin's loss of one, gives the followed number another root catalog. Takes
@@ -75,7 +83,7 @@ class TagFollower {
   // Has `recorded_number_`, or number 0 while that revision is not found in any index.
   Revision revision_ ABSL_GUARDED_BY(mutex_);
   // The result of the last Update, and its manifest if it needs no retry.
-  std::optional<StatusOr<Revision>> tagged_revision_ ABSL_GUARDED_BY(mutex_);
+  std::optional<StatusOr<TagState>> tag_state_ ABSL_GUARDED_BY(mutex_);
   ManifestPtr updated_manifest_ ABSL_GUARDED_BY(mutex_);
   RecordWriter record_writer_;
 };

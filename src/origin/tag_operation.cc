@@ -1,0 +1,93 @@
+#include "origin/tag_operation.h"
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+struct TagChange {
+  std::optional<uint64_t> old_revision;  // Unset if the tag is absent.
+  std::optional<uint64_t> new_revision;  // Unset for a removal.
+  TagHistory history;
+};
+
+Status CheckForConflict(const RevisionRequest& request, const std::string& tag,
+                        const TagChange& change) {
+  const uint64_t changed_by = change.history.changed_by;
+  if (changed_by <= request.start_revision || changed_by == request.revision ||
+      change.new_revision == change.old_revision) {
+    return OkStatus();
+  }
+  return AbortedError(
+      "conflict: tag {} was {} by revision {}, after this command began; nothing was committed",
+      Quote(tag), change.old_revision ? fmt::format("set to {}", *change.old_revision) : "removed",
+      changed_by);
+}
+
+// Tags share one namespace, so a publisher with a path prefix may move or remove only those that it
+// set last. Returns the tag's owner after `operation`.
+StatusOr<std::string> AuthorizeChange(const RevisionIndex& index, uint64_t head_revision,
+                                      const Principal& principal, const Operation& operation,
+                                      const TagChange& change) {
+  if (!change.old_revision || (operation.overwrite && principal.OwnsWholeTree())) {
+    return principal.name;
+  }
+  ZENITH_ASSIGN_OR_RETURN(std::string owner, index.GetTagOwner(operation.tag, head_revision));
+  if (change.old_revision == operation.revision) return owner;
+  if (!operation.overwrite) {
+    return AlreadyExistsError(
+        "tag {} already names revision {}; `publish --move-tag` or `tag --force` moves it",
+        Quote(operation.tag), *change.old_revision);
+  }
+  if (owner == principal.name) return owner;
+  return PermissionDeniedError(
+      "publisher {} may not change tag {}, which {} has set; that needs the prefix /",
+      Quote(principal.name), Quote(operation.tag),
+      owner.empty() ? "an unknown publisher" : Quote(owner));
+}
+
+// To a mount that follows it, a tag that is removed and created on an older revision moves back too.
+Status CheckDirection(const Operation& operation, const TagChange& change) {
+  const uint64_t min_revision = change.old_revision.value_or(change.history.highest_revision);
+  if (operation.may_move_back || !change.new_revision || *change.new_revision >= min_revision) {
+    return OkStatus();
+  }
+  return FailedPreconditionError(
+      "tag {0} would move back from revision {1} to {2}, and mounts that follow it would refuse new "
+      "jobs; run `zenith rollback` to {2} and tag the new revision or, if no mount follows the tag, "
+      "use `zenith tag --move-back` of a version after 0.4.0",
+      Quote(operation.tag), min_revision, *change.new_revision);
+}
+
+}  // namespace
+
+Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint64_t head_revision,
+                         const RevisionRequest& request, const Operation& operation) {
+  const std::string& tag = operation.tag;
+  ZENITH_RETURN_IF_ERROR(ValidateTagName(tag));
+  TagChange change;
+  ZENITH_ASSIGN_OR_RETURN(change.old_revision, index.FindTag(tag));
+  ZENITH_ASSIGN_OR_RETURN(change.history, index.GetTagHistory(tag));
+  if (operation.type == Operation::Type::kSetTag) {
+    change.new_revision = operation.revision.value_or(request.revision);
+  }
+  ZENITH_RETURN_IF_ERROR(CheckForConflict(request, tag, change));
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::string owner,
+      AuthorizeChange(index, head_revision, request.principal, operation, change));
+  if (change.new_revision) ZENITH_RETURN_IF_ERROR(index.GetRevision(*change.new_revision).status());
+  ZENITH_RETURN_IF_ERROR(CheckDirection(operation, change));
+
+  if (change.new_revision != change.old_revision) {
+    const uint64_t highest_revision =
+        std::max({change.history.highest_revision, change.old_revision.value_or(0),
+                  change.new_revision.value_or(0)});
+    ZENITH_RETURN_IF_ERROR(index.SetTagHistory(writer, tag, {request.revision, highest_revision}));
+  }
+  ZENITH_RETURN_IF_ERROR(index.RecordTagLoss(writer, tag, request.revision));
+  if (!change.new_revision) return index.RemoveTag(writer, tag);
+  ZENITH_RETURN_IF_ERROR(index.SetTag(writer, tag, *change.new_revision));
+  return index.SetTagOwner(writer, tag, owner);
+}
+
+}  // namespace zenith
