@@ -8,7 +8,7 @@ import signal
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
-from harness.cluster import Cluster
+from harness.cluster import Cluster, Mount
 from harness.fault_relay import FaultRelay
 from harness.system_mount import SystemMount
 
@@ -192,6 +192,54 @@ def test_mount_does_not_go_back_with_a_rotated_key_or_another_cache(
             error = assert_mount_is_refused(mount, revision)
         os.unlink(error.split('"')[-2])
         assert mount.start().get_revision() < revision
+
+
+@pytest.fixture
+def lagging_mirror(cluster):
+    """A mirror that stays at revision 3, while the origin has revision 4."""
+    with FaultRelay(cluster.origin.port) as relay:
+        mirror = cluster.start_replica(upstreams=[relay])
+        mirror.wait_for_revision(3)
+        relay.is_cut = True
+        cluster.publish({"file": "4"}, "app", wait=False)
+        yield mirror
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a UTS namespace")
+def test_renamed_host_does_not_go_back_after_losing_its_cache(cluster, lagging_mirror):
+    mount = cluster.start_mount(sources=[cluster.origin])
+    erase_cache(mount)
+    mount.arguments[1] = lagging_mirror.url
+    rename_host = ["--uts", "sh", "-ec", 'hostname renamed; exec "$0" "$@"', ZENITH_BINARY]
+    result = run_zenith(*rename_host, *mount.arguments, executable="unshare", expected_exit_code=1,
+                        timeout=60)
+    assert "used revision 4 before it lost its cache" in result.stderr
+
+
+def test_mount_point_does_not_go_back_after_another_repository(cluster, lagging_mirror, tmp_path):
+    mount = cluster.start_mount(sources=[cluster.origin])
+    erase_cache(mount)
+    with contextlib.closing(Cluster(tmp_path / "other")) as other:
+        mount.arguments[1] = other.start_origin().url
+        other.publish({"file": ""}, "app")
+        replace_option(mount, "--trust", other.trust_key)
+        mount.start().stop()
+    mount.arguments[1] = lagging_mirror.url
+    replace_option(mount, "--trust", cluster.trust_key)
+    replace_option(mount, "--cache", tmp_path / "replacement")
+    assert_mount_is_refused(mount, 4)
+
+
+@pytest.mark.parametrize("old_binary", ["0.4.0"], indirect=True)
+def test_floor_of_a_released_mount_applies_to_another_cache(
+        cluster, lagging_mirror, old_binary, tmp_path):
+    mount = Mount(tmp_path / "mount", [cluster.origin.url], ["--trust", cluster.trust_key])
+    cluster.mounts.append(mount)
+    mount.binary = old_binary
+    mount.start().stop()
+    mount.arguments[1] = lagging_mirror.url
+    replace_option(mount, "--cache", tmp_path / "replacement")
+    assert_mount_is_refused(mount, 4)
 
 
 def test_other_repository_of_the_same_name_starts_on_a_used_mount_point(cluster, tmp_path):

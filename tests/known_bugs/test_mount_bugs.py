@@ -155,50 +155,6 @@ def test_cache_returns_to_its_limit_once_the_previous_mount_has_ended(cluster):
     wait_until(lambda: count_cached_bytes() < 1.1 * cache_bytes, "the cache to shrink", timeout=10)
 
 
-@pytest.fixture
-def mount_with_lost_cache(cluster):
-    """A stopped mount that has used revision 2. Its only running source has revision 1."""
-    with FaultRelay(cluster.start_origin().port) as relay:
-        mirror = cluster.start_replica(upstreams=[relay])
-        cluster.publish({"file": "old"}, "app")
-        relay.is_cut = True
-        cluster.publish({"file": "new"}, "app", wait=False)
-        mount = cluster.start_mount(sources=[cluster.origin, mirror])
-        mount.wait_for_revision(2)
-        cluster.origin.stop()
-        erase_cache(mount)
-        yield mount
-
-
-def assert_mount_does_not_go_back(mount, *wrapper):
-    command = [*wrapper, ZENITH_BINARY, *mount.arguments]
-    command.remove("--foreground")
-    try:
-        assert subprocess.run(command, timeout=60).returncode != 0 or mount.get_revision() == 2
-    finally:
-        subprocess.run(["umount", "--lazy", mount.path])
-
-
-def test_renamed_host_does_not_go_back_after_losing_its_cache(mount_with_lost_cache):
-    """N602"""
-    assert_mount_does_not_go_back(
-        mount_with_lost_cache, "unshare", "--uts", "sh", "-ec", 'hostname renamed; exec "$0" "$@"')
-
-
-def test_mount_point_does_not_go_back_after_another_repository(mount_with_lost_cache, tmp_path):
-    """N4451"""
-    mount = mount_with_lost_cache
-    arguments = list(mount.arguments)
-    with contextlib.closing(Cluster(tmp_path / "other")) as other:
-        mount.arguments[1] = other.start_origin().url
-        other.publish({"file": ""}, "app")
-        replace_option(mount, "--trust", other.trust_key)
-        mount.start().stop()
-    mount.arguments = arguments
-    replace_option(mount, "--cache", tmp_path / "replacement")
-    assert_mount_does_not_go_back(mount)
-
-
 def test_crash_in_an_outage_is_invisible_without_the_root_catalog_on_disk(
         offline_mount_with_root_in_memory):  # noqa: F811
     """N4662"""

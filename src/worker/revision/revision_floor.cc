@@ -24,6 +24,8 @@ namespace {
 // repository's root key, trusted root key and hashed name, and a checksum. It has a fixed size
 // below this, so a power loss leaves the old record or the new.
 constexpr size_t kSectorBytes = 512;
+// 258,000 names. A list grows by one for each new cache directory, root key or host name.
+constexpr uint64_t kMaxListBytes = 16 * kMiB;
 enum FieldIndex : size_t {
   kNumberIndex,
   kRevisionIndex,
@@ -46,6 +48,22 @@ std::string FormatRecord(uint64_t number, const VerifiedManifest& verified,
                                     ComputeHash(verified.key_list.repository_name)));
 }
 
+std::vector<std::string_view> SplitRecord(std::string_view text) {
+  std::vector<std::string_view> fields = SplitText(text, ' ');
+  fields.resize(kChecksumIndex, "");
+  return fields;
+}
+
+// Returns 0 if the record `text` is empty, malformed or voided by `key_list`.
+uint64_t ParseNumber(std::string_view text, const KeyList& key_list) {
+  const std::vector<std::string_view> fields = SplitRecord(text);
+  if (!text.starts_with(AppendChecksum(fmt::to_string(fmt::join(fields, " "))))) return 0;
+  const Manifest manifest = {
+      .revision = ParseUint64(fields[kRevisionIndex]).value_or(0),
+      .signing_key = PublicKey::FromHex(fields[kSigningKeyIndex]).value_or(PublicKey())};
+  return IsVoidedBy(manifest, key_list) ? 0 : ParseUint64(fields[kNumberIndex]).value_or(0);
+}
+
 // Any key can be replaced, so a repository is recognized by its name and one key in common.
 bool IsSameRepository(const std::vector<std::string_view>& fields, const KeyList& key_list,
                       const PublicKey& trusted_root) {
@@ -65,6 +83,7 @@ std::string ReadSector(const FileDescriptor& file) {
   return text;
 }
 
+// Appends if `file` has O_APPEND.
 bool WriteSector(const FileDescriptor& file, std::string_view text) {
   return pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text) &&
          fdatasync(file.get()) == 0;
@@ -72,19 +91,19 @@ bool WriteSector(const FileDescriptor& file, std::string_view text) {
 
 // Lets a full btrfs overwrite the empty `file` later. Other filesystems refuse the flag.
 void DisableCopyOnWrite(const FileDescriptor& file) {
-  int64_t flags = 0;
+  int flags = 0;  // The kernel transfers an int, although the request codes name a long.
   if (ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
   flags |= FS_NOCOW_FL;
   ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
 }
 
-StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const std::string& name) {
+StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const std::string& name, int flags) {
   const auto file_system = MakeConfinedFileSystem(directory);
   const std::string path = directory + "/" + name;
-  StatusOr<FileDescriptor> file = file_system->OpenDescriptor(path, O_RDWR, 0);
+  StatusOr<FileDescriptor> file = file_system->OpenDescriptor(path, flags, 0);
   if (!absl::IsNotFound(file.status())) return file;
   ZENITH_RETURN_IF_ERROR(file_system->CreateDirectories(directory));
-  file = file_system->OpenDescriptor(path, O_RDWR | O_CREAT, 0600);
+  file = file_system->OpenDescriptor(path, flags | O_CREAT, 0600);
   if (file.ok()) DisableCopyOnWrite(*file);
   if (file.ok()) ZENITH_RETURN_IF_ERROR(file_system->SyncDirectory(directory));
   return file;
@@ -105,73 +124,94 @@ StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions
   auto floor = std::unique_ptr<RevisionFloor>(new RevisionFloor());
   floor->directory_ = directory;
   floor->trusted_root_ = options.trusted_root;
-  floor->file_.name = name;
-  ZENITH_ASSIGN_OR_RETURN(floor->file_.descriptor, OpenOrCreateFile(directory, name));
+  floor->name_ = name;
+  ZENITH_ASSIGN_OR_RETURN(floor->file_, OpenOrCreateFile(directory, name, O_RDWR));
 
   // Independent pilot jobs mount at the same path, each in its own namespace.
-  const std::string mount_identity =
-      Quote(mount_point) + (IsSingleUserNamespace() ? Quote(cache_path.string()) : "");
-  const Hash pointer_hash =
-      ComputeHash(fmt::format("{} {} {}", host.nodename, mount_identity, options.tag));
-  StatusOr<FileDescriptor> pointer = OpenOrCreateFile(directory, pointer_hash.ToHex() + ".last");
-  if (!pointer.ok()) {
-    LogWarning("with another --cache or --trust, this mount may go back: {}", pointer.status());
-    return floor;
+  const bool is_pilot = IsSingleUserNamespace();
+  const std::string mount_key = fmt::format(
+      "{}{} {}", Quote(mount_point), is_pilot ? Quote(cache_path.string()) : "", options.tag);
+  const Hash host_hash = ComputeHash(fmt::format("{} {}", host.nodename, mount_key));
+  // The directory of the host's root belongs to one machine, which may be renamed.
+  const Hash list_hash = geteuid() == 0 && !is_pilot ? ComputeHash(mount_key) : host_hash;
+  if (const Status status =
+          floor->OpenRecordList(list_hash.ToHex() + ".list", host_hash.ToHex() + ".last");
+      !status.ok()) {
+    LogWarning("with another --cache or --trust, this mount may go back: {}", status);
   }
-  const std::string previous_name = ReadSector(*pointer);
-  if (previous_name == name) return floor;
-  floor->pointer_file_ = *std::move(pointer);
-  if (!Hash::FromHex(previous_name).ok()) return floor;
-  StatusOr<FileDescriptor> previous = MakeConfinedFileSystem(directory)->OpenDescriptor(
-      directory + "/" + previous_name, O_RDONLY, 0);
-  if (previous.ok()) floor->previous_file_ = {previous_name, *std::move(previous)};
   return floor;
 }
 
-uint64_t RevisionFloor::LoadRecord(const StateFile& file, const KeyList& key_list) const {
-  if (!file.descriptor.is_valid()) return 0;
-  const std::string text = ReadSector(file.descriptor);
-  std::vector<std::string_view> fields = SplitText(text, ' ');
-  fields.resize(kChecksumIndex, "");
-  if (!text.starts_with(AppendChecksum(fmt::to_string(fmt::join(fields, " "))))) return 0;
-  if (&file != &file_ && !IsSameRepository(fields, key_list, trusted_root_)) return 0;
-  const Manifest manifest = {
-      .revision = ParseUint64(fields[kRevisionIndex]).value_or(0),
-      .signing_key = PublicKey::FromHex(fields[kSigningKeyIndex]).value_or(PublicKey())};
-  return IsVoidedBy(manifest, key_list) ? 0 : ParseUint64(fields[kNumberIndex]).value_or(0);
+Status RevisionFloor::OpenRecordList(const std::string& list_name, const std::string& pointer_name) {
+  const auto file_system = MakeConfinedFileSystem(directory_);
+  Status status;
+  const auto read_file = [&](std::string_view name) {
+    const StatusOr<std::string> text =
+        ReadFile(*file_system, fmt::format("{}/{}", directory_, name), kMaxListBytes);
+    if (!absl::IsNotFound(text.status())) status.Update(text.status());
+    return text.value_or("");
+  };
+  const std::string list = read_file(list_name);
+  const std::string last_name = read_file(pointer_name);
+  std::vector<std::string_view> names = SplitText(list, '\n');
+  for (const std::string& name : {last_name, name_}) {
+    // The separator comes first, so that a torn append does not affect the next one.
+    if (Hash::FromHex(name).ok() && std::ranges::count(names, name) == 0) unlisted_names_ += "\n" + name;
+  }
+  names.push_back(last_name);
+  for (const std::string_view name : names) {
+    if (name != name_ && Hash::FromHex(name).ok()) earlier_records_.emplace(name, read_file(name));
+  }
+  if (unlisted_names_.empty()) return status;
+  ZENITH_ASSIGN_OR_RETURN(list_file_, OpenOrCreateFile(directory_, list_name, O_WRONLY | O_APPEND));
+  return status;
+}
+
+uint64_t RevisionFloor::LoadOwnNumber(const KeyList& key_list) const {
+  return ParseNumber(ReadSector(file_), key_list);
+}
+
+std::map<std::string, uint64_t> RevisionFloor::LoadNumbers(const KeyList& key_list) const {
+  std::map<std::string, uint64_t> numbers = {{name_, LoadOwnNumber(key_list)}};
+  for (const auto& [name, text] : earlier_records_) {
+    if (IsSameRepository(SplitRecord(text), key_list, trusted_root_))
+      numbers[name] = ParseNumber(text, key_list);
+  }
+  return numbers;
 }
 
 uint64_t RevisionFloor::LoadNumber(const KeyList& key_list) const {
-  return std::max(LoadRecord(file_, key_list), LoadRecord(previous_file_, key_list));
+  uint64_t max_number = 0;
+  for (const auto& [name, number] : LoadNumbers(key_list)) max_number = std::max(max_number, number);
+  return max_number;
 }
 
 Status RevisionFloor::CheckRevision(uint64_t number, const VerifiedManifest& adopted) const {
-  const uint64_t min_number = LoadNumber(adopted.key_list);
-  if (number >= min_number) return OkStatus();
-  const StateFile& file = LoadRecord(file_, adopted.key_list) < min_number ? previous_file_ : file_;
+  uint64_t min_number = number;
+  std::string paths;
+  for (const auto& [name, recorded_number] : LoadNumbers(adopted.key_list)) {
+    min_number = std::max(min_number, recorded_number);
+    if (recorded_number > number) paths += " " + Quote(directory_ + "/" + name);
+  }
+  if (paths.empty()) return OkStatus();
   return FailedPreconditionError(
       "this mount used revision {} before it lost its cache, and would go back to {}; wait for a "
-      "current replica or for the tag to advance, or delete {}",
-      min_number, number, Quote(directory_ + "/" + file.name));
+      "current replica or for the tag to advance, or delete{}",
+      min_number, number, paths);
 }
 
 Status RevisionFloor::RecordRevision(uint64_t number, const VerifiedManifest& manifest) {
   const std::string text = FormatRecord(number, manifest, trusted_root_);
   Status status;
-  TEMP_FAILURE_RETRY(flock(file_.descriptor.get(), LOCK_EX));
+  TEMP_FAILURE_RETRY(flock(file_.get(), LOCK_EX));
   // An equal number is written again only after a failure, which may have left it unsynced.
-  if (const uint64_t old_number = LoadRecord(file_, manifest.key_list);
+  if (const uint64_t old_number = LoadOwnNumber(manifest.key_list);
       number > old_number || (number == old_number && has_failed_)) {
-    has_failed_ = !WriteSector(file_.descriptor, text);
-    if (has_failed_) status = PathError("write", directory_ + "/" + file_.name);
+    has_failed_ = !WriteSector(file_, text);
+    if (has_failed_) status = PathError("write", directory_ + "/" + name_);
   }
-  flock(file_.descriptor.get(), LOCK_UN);
-  // The previous record applies to later mounts until `file_` has reached its number.
-  if (status.ok() && pointer_file_.is_valid() &&
-      number >= LoadRecord(previous_file_, manifest.key_list) &&
-      WriteSector(pointer_file_, file_.name)) {
-    pointer_file_.Reset();
-  }
+  flock(file_.get(), LOCK_UN);
+  if (list_file_.is_valid() && WriteSector(list_file_, unlisted_names_)) list_file_.Reset();
   if (!status.ok()) {
     LogWarning("after a loss of its cache, this mount may go back from revision {}: {}", number,
                status);

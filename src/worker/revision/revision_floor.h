@@ -1,6 +1,7 @@
 // The highest revision that the mounts of one cache directory have used, recorded outside it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -15,9 +16,9 @@ namespace zenith {
 // share it. Calls of RecordRevision must not overlap.
 class RevisionFloor {
  public:
-  // Opens the record for this host and the cache directory, root key and tag of `options`. The
-  // record that `mount_point` last used with that tag counts too, if it is of the same repository.
-  // In a namespace of a single user, it must also be of the same cache directory.
+  // Opens the record for this host and the cache directory, root key and tag of `options`. Every
+  // record that `mount_point` has used with that tag counts too, with its present number, if it is of
+  // the same repository. In a namespace of a single user, it must also be of the same cache directory.
   // Needs the privileges of the mount's owner, which the other methods do not.
   static StatusOr<std::unique_ptr<RevisionFloor>> Open(const ClientOptions& options,
                                                        const std::string& mount_point);
@@ -31,21 +32,24 @@ class RevisionFloor {
   uint64_t LoadNumber(const KeyList& key_list) const;
 
  private:
-  struct StateFile {
-    std::string name;
-    FileDescriptor descriptor;
-  };
-
   RevisionFloor() = default;
 
-  uint64_t LoadRecord(const StateFile& file, const KeyList& key_list) const;
+  // Reads the records in the list `list_name`, and the one in `pointer_name`, where version 0.4.0
+  // names the mount point's last record.
+  Status OpenRecordList(const std::string& list_name, const std::string& pointer_name);
+  uint64_t LoadOwnNumber(const KeyList& key_list) const;
+  // Returns the numbers of all records that count, by name.
+  std::map<std::string, uint64_t> LoadNumbers(const KeyList& key_list) const;
 
   std::string directory_;
   PublicKey trusted_root_;
-  StateFile file_;
-  StateFile previous_file_;  // Open if the mount point last had another cache or root key.
-  // Holds the name of the mount point's last record. Closed once that is `file_`.
-  FileDescriptor pointer_file_;
+  std::string name_;
+  FileDescriptor file_;
+  // The text of the records that the mount point used with another cache, root key or host name.
+  std::map<std::string, std::string> earlier_records_;
+  // The append-only list of the mount point's records. Closed once it has `unlisted_names_`.
+  FileDescriptor list_file_;
+  std::string unlisted_names_;
   bool has_failed_ = false;  // The last write.
 };
 
