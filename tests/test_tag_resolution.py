@@ -3,6 +3,8 @@
 import threading
 import time
 
+import pytest
+
 from harness import find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
 from harness.processes import TIMEOUT_SECONDS
@@ -43,6 +45,25 @@ def test_cached_tag_resolves_offline_with_a_warning_after_a_later_publish(cluste
         assert "may have moved" in result.stderr
         mount.restart()
     assert "cannot resolve tag" in run_tagged_job(mount, "other", expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("has_later_publish", [False, True])
+def test_every_tag_resolves_offline_after_a_prefetch(cluster, has_later_publish):
+    cluster.start_origin()
+    publish_tagged(cluster, "old")
+    mount = cluster.start_mount()
+    assert run_tagged_job(mount).stdout == "old"
+    result = cluster.publish({"file": "new"}, "app", "--tag=unused", "--tag=stable", "--move-tag")
+    mount.wait_for_revision(result["revision"])
+    run_zenith("prefetch", mount.path)
+    if has_later_publish:
+        mount.wait_for_revision(cluster.publish({"file": "later"}, "other")["revision"])
+    cluster.origin.stop()
+    for _ in range(2):
+        for tag in ("unused", "stable"):
+            job = run_tagged_job(mount, tag)
+            assert job.stdout == "new" and "may have moved" in job.stderr
+        mount.restart()
 
 
 def test_adopted_revision_resolves_offline_after_a_later_publish(cluster):

@@ -86,6 +86,7 @@ class ClientImpl final : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) override {
     return finder_.FindTag(name, user_id);
   }
+  Status CacheTags() override { return finder_.CacheTags(); }
   bool IsOnline() const override { return tracker_.IsOnline(); }
   std::vector<Revision> ListLoggedRevisions() override {
     return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());

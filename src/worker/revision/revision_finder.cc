@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/logging.h"
+#include "catalog/revision_index.h"
 #include "worker/revision/index_lookup.h"
 
 namespace zenith {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::chrono::milliseconds kOfflineIndexTimeout{1000};
 constexpr std::chrono::seconds kTagRecordTimeout{3};
 constexpr std::chrono::milliseconds kWriteCheckInterval{250};
+constexpr std::chrono::seconds kAllTagsRecordTimeout{30};
+constexpr std::string_view kAllTagsRecordName = "/";  // No tag has this name.
 
 bool HasAnswer(const Status& refresh_status) {
   return refresh_status.ok() || absl::IsAborted(refresh_status);
@@ -122,15 +125,33 @@ StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
   ZENITH_ASSIGN_OR_RETURN(const Revision revision, LookUpTag(reader, manifest->manifest, name));
   const Hash record_key = ComputeHash(manifest->bytes + std::string(name));
   if (const MutexLock lock(mutex_); !saved_records_.Insert(record_key)) return revision;
-  const auto promise = std::make_shared<std::promise<void>>();
-  const std::future<void> completion = promise->get_future();
-  const auto save_record = [this, promise, manifest, tag = std::string(name)] {
-    if (const Status status = OpenTagRecord(tag).Save(*manifest); !status.ok())
-      LogWarning("tag {} may not resolve offline: {}", Quote(tag), status);
-    promise->set_value();
-  };
-  if (record_pool_.TrySubmit(save_record)) completion.wait_for(kTagRecordTimeout);
+  SaveTagRecord(name, manifest, kTagRecordTimeout).IgnoreError();
   return revision;
+}
+
+Status RevisionFinder::CacheTags() {
+  const auto manifest = tracker_.GetManifest();
+  ZENITH_ASSIGN_OR_RETURN(
+      const RevisionIndex index,
+      RevisionIndex::Open(catalogs_.blocking_reader(), manifest->manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  for (const auto& [name, number] : tags) ZENITH_RETURN_IF_ERROR(index.FindRevision(number).status());
+  return SaveTagRecord(kAllTagsRecordName, manifest, kAllTagsRecordTimeout);
+}
+
+Status RevisionFinder::SaveTagRecord(std::string_view name,
+                                     const std::shared_ptr<const VerifiedManifest>& manifest,
+                                     Duration timeout) {
+  const auto promise = std::make_shared<std::promise<Status>>();
+  std::future<Status> result = promise->get_future();
+  const auto save_record = [this, promise, manifest, tag = std::string(name)] {
+    const Status status = OpenTagRecord(tag).Save(*manifest);
+    if (!status.ok()) LogWarning("tag {} may not resolve offline: {}", Quote(tag), status);
+    promise->set_value(status);
+  };
+  if (record_pool_.TrySubmit(save_record) && result.wait_for(timeout) == std::future_status::ready)
+    return result.get();
+  return UnavailableError("writes to the cache {} do not complete", Quote(options_.cache_directory));
 }
 
 StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
@@ -142,10 +163,15 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   if (PollUntil(try_current_index, kOfflineIndexTimeout, kOfflineIndexTimeout / 10)) return current;
 
   const auto manifest = tracker_.GetManifest();
-  ZENITH_ASSIGN_OR_RETURN(const auto record, OpenTagRecord(name).Load());
-  if (!record || CompareManifests(*manifest, *record) == ManifestOrder::kVoidsCurrent) {
-    return current;
+  std::optional<VerifiedManifest> record;
+  for (const std::string_view record_name : {name, kAllTagsRecordName}) {
+    auto candidate = OpenTagRecord(record_name).Load().value_or(std::nullopt);
+    if (candidate && CompareManifests(*manifest, *candidate) != ManifestOrder::kVoidsCurrent &&
+        (!record || candidate->manifest.revision > record->manifest.revision)) {
+      record = std::move(candidate);
+    }
   }
+  if (!record) return current;
   ZENITH_ASSIGN_OR_RETURN(const Revision revision,
                           LookUpTag(catalogs_.local_reader(), record->manifest, name));
   const MutexLock lock(mutex_);

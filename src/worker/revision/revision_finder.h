@@ -11,11 +11,11 @@
 
 namespace zenith {
 
-// Implements Client::FindRevision and Client::FindTag. Thread-safe.
+// Implements Client::FindRevision, FindTag and CacheTags. Thread-safe.
 //
 // Every publish changes the revision index, which a client fetches only on demand. So for each tag,
 // the cache directory records the manifest under which it last resolved. That manifest's index is
-// cached, and serves during an outage.
+// cached, and serves during an outage. CacheTags writes one such record for all tags.
 class RevisionFinder {
  public:
   RevisionFinder(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs);
@@ -23,6 +23,7 @@ class RevisionFinder {
   // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
   StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t job_user_id);
+  Status CacheTags();
 
  private:
   Status RefreshWithinLimit(const std::function<bool()>& is_name_absent,
@@ -30,6 +31,8 @@ class RevisionFinder {
   // Returns kAborted if a replica has answered, but one that has not may have a newer revision.
   Status RefreshManifest();
   StatusOr<Revision> FindAndRecordTag(const TreeReader& reader, std::string_view name);
+  // Stops waiting for the cache disk after `timeout`. Logs a failed write.
+  Status SaveTagRecord(std::string_view name, const std::shared_ptr<const VerifiedManifest>& manifest, Duration timeout);
   StatusOr<Revision> FindTagOffline(std::string_view name);
   TrustStore OpenTagRecord(std::string_view name) const;
 
