@@ -8,8 +8,10 @@ from harness import run_zenith, wait_until
 from harness.fault_relay import COMMIT_REQUEST_TYPE, FaultRelay
 from harness.replication import EXIT_UNCONFIRMED, start_group
 from harness.repositories import destroy_disk
+from harness.transactions import (  # noqa: F401 (fixtures)
+    EXIT_CONFLICT, create_work_parent, get_resume_option, mount_release, run_transaction,
+    start_transaction)
 
-EXIT_CONFLICT = 4
 PUBLISH_WITH_TAG = ["publish", "--symlink=link=/usr", "--tag=stable", "--move-tag"]
 TAG_COMMANDS = [["tag", "stable", "--force"], PUBLISH_WITH_TAG, ["tag", "stable", "--delete"]]
 
@@ -69,16 +71,26 @@ def test_tag_that_was_removed_during_the_command_is_a_conflict(tagged_cluster):
 def test_origin_also_guards_tags_against_a_released_publisher(tagged_cluster, old_binary, command):
     assert_conflict(tagged_cluster, command, lambda: publish_tagged(tagged_cluster),
                     executable=old_binary)
-    result = tagged_cluster.run_publisher_command("tag", "stable", 1, "--force", executable=old_binary,
-                                                  expected_exit_code=1)
+    result = tagged_cluster.run_publisher_command("tag", "stable", 1, "--force",
+                                                  executable=old_binary, expected_exit_code=1)
     assert "--move-back" in result.stderr
     tagged_cluster.run_publisher_command(*command, executable=old_binary)
 
 
 def test_tag_that_moved_between_the_base_and_the_command_is_no_conflict(tagged_cluster):
     tagged_cluster.run_publisher_command("tag", "stable", "--force")
-    tagged_cluster.run_publisher_command(*PUBLISH_WITH_TAG, "--base=stable")
+    tagged_cluster.run_publisher_command(*PUBLISH_WITH_TAG, "--base-revision=stable")
     assert list_tags(tagged_cluster) == {"stable": 4}
+
+
+def test_transaction_keeps_its_work_after_a_conflict_of_its_tag(cluster, release):
+    options = ["--tag=stable", "--move-tag"]
+    with start_transaction(cluster, release, "echo new >file", *options) as process:
+        cluster.run_publisher_command("tag", "stable")
+        errors = process.communicate("")[1]
+    assert process.returncode == EXIT_CONFLICT and "after this command began" in errors
+    run_transaction(cluster, release, "true", *options, *get_resume_option(errors))
+    assert list_tags(cluster) == {"stable": cluster.origin.get_revision()}
 
 
 @pytest.mark.parametrize("is_removed", [False, True])

@@ -22,8 +22,8 @@ struct RevisionRecord {
   std::string description;
   std::string message;       // The publisher's own text: up to 4,095 bytes other than NUL.
   uint64_t untagged_by = 0;  // The latest revision that took a tag from this one, or 0.
-  // The origin's cumulative run time at the commit. It is 0 in the records of 0.4.0 and earlier, and
-  // counts from the latest such record.
+  // The origin's cumulative run time at the commit. It is 0 in the records of 0.4.0 and earlier,
+  // and counts from the latest such record.
   uint64_t run_time_ms = 0;
   // The key list in which `publisher` was a name. It is 0 in the records of 0.3.0 and earlier.
   uint64_t key_list_number = 0;
@@ -78,7 +78,8 @@ class RevisionIndex {
   Status SetTag(const ObjectWriter& writer, const std::string& name, uint64_t revision);
   // Holds until the existing tag `name` is moved or removed.
   Status SetTagOwner(const ObjectWriter& writer, const std::string& name, std::string_view owner);
-  Status SetTagHistory(const ObjectWriter& writer, const std::string& name, const TagHistory& history);
+  Status SetTagHistory(const ObjectWriter& writer, const std::string& name,
+                       const TagHistory& history);
   // Returns kNotFound if there is no such tag.
   Status RemoveTag(const ObjectWriter& writer, const std::string& name);
 

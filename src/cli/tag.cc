@@ -84,7 +84,8 @@ StatusOr<int> RunTag(const TagOptions& options) {
   Operation operation =
       Operation::MakeSetTag(options.name, revision, options.force || options.move_back);
   operation.may_move_back = options.move_back;
-  return CommitAndPrint(*origin, {options.remove ? Operation::MakeRemoveTag(options.name) : operation},
+  return CommitAndPrint(*origin,
+                        {options.remove ? Operation::MakeRemoveTag(options.name) : operation},
                         options.commit.json);
 }
 

@@ -58,7 +58,7 @@ struct PublishRequest {
     kCollectGarbage = 6,  // The collector's parameters, answered by CollectReply.
     kDeleteTraces = 7,    // DeleteTracesMessage, answered by DeleteTracesReply.
     kPurge = 8,           // PurgeRequest, answered by CollectReply.
-    kGetHeadAge = 9,  // A revision number, answered by milliseconds, both in decimal.
+    kGetHeadAge = 9,      // A revision number, answered by milliseconds, both in decimal.
   };
 
   Type type = Type::kBegin;

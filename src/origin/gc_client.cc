@@ -57,10 +57,12 @@ StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& ke
   GcResult result;
   result.revision = manifest.revision;
   if (!head_age_ms.ok() && options.retention_period != Duration::zero()) {
-    result.warning = "no revision expires: --keep needs an origin after 0.4.0, which records its run time";
+    result.warning =
+        "no revision expires: --keep needs an origin after 0.4.0, which records its run time";
   } else if (may_expire && !records.empty()) {
-    result.expired_revisions = SelectExpiredRevisions(
-        records, tags, records.back().run_time_ms + head_age_ms.value_or(0), options.retention_period);
+    result.expired_revisions =
+        SelectExpiredRevisions(records, tags, records.back().run_time_ms + head_age_ms.value_or(0),
+                               options.retention_period);
   }
   CollectOptions collect_options = MakeCollectOptions(options);
   if (options.client.dry_run) {

@@ -26,7 +26,7 @@ struct GcResult {
   uint64_t revision = 0;  // The node's revision afterwards.
   std::vector<uint64_t> expired_revisions;
   bool is_confirmed = true;  // False if too few replicas serve the revision that expired them.
-  std::string warning;  // Why no revision could expire.
+  std::string warning;       // Why no revision could expire.
   CollectReport report;
 };
 

@@ -32,7 +32,8 @@ TEST(SelectExpiredRevisionsTest, CountsRetentionFromLossOfTag) {
 }
 
 TEST(SelectExpiredRevisionsTest, RecordsWithoutRunTimeWaitForWholeRetentionPeriod) {
-  const std::vector<RevisionRecord> records = {{.revision = 0, .run_time_ms = 5000}, {.revision = 1}, {.revision = 2}};
+  const std::vector<RevisionRecord> records = {
+      {.revision = 0, .run_time_ms = 5000}, {.revision = 1}, {.revision = 2}};
   const std::chrono::milliseconds retention_period(100);
   EXPECT_THAT(SelectExpiredRevisions(records, {}, 99, retention_period), ElementsAre());
   EXPECT_THAT(SelectExpiredRevisions(records, {}, 100, retention_period), ElementsAre(0, 1));

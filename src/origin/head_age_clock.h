@@ -11,10 +11,10 @@
 
 namespace zenith {
 
-// Measures the head's age: the monotonic time for which the origin has run with its current manifest.
-// Each commit adds it to the cumulative run time in the revision index. In between, state/head-age
-// carries it across restarts. Downtime, a crash and a lost or corrupt file only lower the age, so it
-// never exceeds the real time since the commit. Thread-safe.
+// Measures the head's age: the monotonic time for which the origin has run with its current
+// manifest. Each commit adds it to the cumulative run time in the revision index. In between,
+// state/head-age carries it across restarts. Downtime, a crash and a lost or corrupt file only
+// lower the age, so it never exceeds the real time since the commit. Thread-safe.
 class HeadAgeClock {
  public:
   // `repository` must outlive the clock.

@@ -57,8 +57,8 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
       ZENITH_RETURN_IF_ERROR(StoreObjects(*session, principal, request.objects));
       return "";
     case RequestType::kCommit: {
-      ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, CommitChangeSet(*session, principal, request,
-                                                                       start_revision));
+      ZENITH_ASSIGN_OR_RETURN(const CommitReply reply,
+                              CommitChangeSet(*session, principal, request, start_revision));
       if (reply.state == State::kConfirmed) {
         sessions_.FinishSession(*session, MakeVerifier(), GetMonotonicTime());
         reader_.cache()->Trim(kIdleCatalogCacheBytes);
@@ -111,9 +111,10 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
   }
   ZENITH_ASSIGN_OR_RETURN(
       const std::shared_ptr<PublishSession> session,
-      sessions_.AddSession({"", request.signer, message.publish_id, message.dry_run,
-                            std::move(verifier), head->manifest.purge_revision, head->manifest.revision},
-                           request.request.session_id, GetMonotonicTime()));
+      sessions_.AddSession(
+          {"", request.signer, message.publish_id, message.dry_run, std::move(verifier),
+           head->manifest.purge_revision, head->manifest.revision},
+          request.request.session_id, GetMonotonicTime()));
   return EncodeMessage(BeginReply{session->id, head->text});
 }
 

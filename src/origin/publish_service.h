@@ -43,8 +43,7 @@ class PublishService {
                       const std::vector<UploadObject>& objects);
   Status CheckFreeSpace(uint64_t upload_bytes);
   StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
-                                        const PublishRequest& request,
-                                        uint64_t start_revision);
+                                        const PublishRequest& request, uint64_t start_revision);
   // Starts `task`, a collection or a purge, unless `request` repeats the one that started the
   // latest. Returns an encoded CollectReply.
   StatusOr<std::string> PollMaintenance(

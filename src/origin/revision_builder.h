@@ -29,7 +29,7 @@ struct RevisionRequest {
   Timestamp publish_time;
   // The content of a dry run was never uploaded, so an empty directory stands in for it.
   bool dry_run = false;
-  ObjectRef base_root;                 // The root catalog of change_set.base_revision.
+  ObjectRef base_root;  // The root catalog of change_set.base_revision.
   // A tag that a later revision has changed is a conflict.
   uint64_t start_revision = 0;
   uint64_t head_age_ms = 0;  // See HeadAgeClock.

@@ -46,15 +46,18 @@ StatusOr<std::string> AuthorizeChange(const RevisionIndex& index, uint64_t head_
       owner.empty() ? "an unknown publisher" : Quote(owner));
 }
 
-// To a mount that follows it, a tag that is removed and created on an older revision moves back too.
+// To a mount that follows it, a tag that is removed and created on an older revision moves back
+// too.
 Status CheckDirection(const Operation& operation, const TagChange& change) {
   const uint64_t min_revision = change.old_revision.value_or(change.history.highest_revision);
   if (operation.may_move_back || !change.new_revision || *change.new_revision >= min_revision) {
     return OkStatus();
   }
   return FailedPreconditionError(
-      "tag {0} would move back from revision {1} to {2}, and mounts that follow it would refuse new "
-      "jobs; run `zenith rollback` to {2} and tag the new revision or, if no mount follows the tag, "
+      "tag {0} would move back from revision {1} to {2}, and mounts that follow it would refuse "
+      "new "
+      "jobs; run `zenith rollback` to {2} and tag the new revision or, if no mount follows the "
+      "tag, "
       "use `zenith tag --move-back` of a version after 0.4.0",
       Quote(operation.tag), min_revision, *change.new_revision);
 }

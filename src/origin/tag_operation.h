@@ -5,9 +5,10 @@
 
 namespace zenith {
 
-// Applies `operation`, a kSetTag or kRemoveTag of `request`, to `index`, which already has the record
-// of the new revision. Returns kAborted if the tag has changed after `request.start_revision`, and
-// kFailedPrecondition for a backward move without `operation.may_move_back`.
+// Applies `operation`, a kSetTag or kRemoveTag of `request`, to `index`, which already has the
+// record of the new revision. Returns kAborted if the tag has changed after
+// `request.start_revision`, and kFailedPrecondition for a backward move without
+// `operation.may_move_back`.
 Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint64_t head_revision,
                          const RevisionRequest& request, const Operation& operation);
 

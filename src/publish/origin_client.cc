@@ -152,7 +152,8 @@ class HttpOriginClient final : public OriginClient {
       status = Retry(options_.retry_timeout, [&] { return SendCommit(progress); });
     }
     if (GetMessage(status).starts_with("the change set is malformed")) {
-      return AddContext(status, "the origin needs an upgrade for transactions and --message, or for --move-back");
+      return AddContext(
+          status, "the origin needs an upgrade for transactions and --message, or for --move-back");
     }
     if (!status.ok()) {
       return progress.may_be_applied ? MakeUnknownOutcomeError(status, publish_id_) : status;
@@ -175,8 +176,9 @@ class HttpOriginClient final : public OriginClient {
   }
 
   StatusOr<uint64_t> FetchHeadAgeMilliseconds() override {
-    ZENITH_ASSIGN_OR_RETURN(const std::string text,
-                            Call(RequestType::kGetHeadAge, std::to_string(base_manifest_.revision), {}));
+    ZENITH_ASSIGN_OR_RETURN(
+        const std::string text,
+        Call(RequestType::kGetHeadAge, std::to_string(base_manifest_.revision), {}));
     if (const std::optional<uint64_t> age_ms = ParseUint64(text)) return *age_ms;
     return DataLossError("the head age that {} reports is not a number", options_.url);
   }
@@ -403,7 +405,8 @@ class HttpOriginClient final : public OriginClient {
     HttpClientRequest request =
         MakeHttpRequest(RequestType::kCommit, session_id, progress.message,
                         needs_objects ? progress.objects : std::span<const UploadObject>());
-    request.headers.Add(kStartRevisionHeader, std::to_string(options_.start_revision.value_or(base_manifest_.revision)));
+    request.headers.Add(kStartRevisionHeader,
+                        std::to_string(options_.start_revision.value_or(base_manifest_.revision)));
     request.total_timeout = total_timeout;
     bool was_refused = false;
     const StatusOr<std::string> bytes = Send(std::move(request), &was_refused);

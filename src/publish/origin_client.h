@@ -100,8 +100,8 @@ class OriginClient {
   // Likewise for an encoded PurgeRequest.
   virtual StatusOr<std::string> Purge(std::string_view request) = 0;
 
-  // Returns how long the origin has run since it committed base_manifest, or 0 after a later commit.
-  // An origin up to 0.4.0 answers with InvalidArgument.
+  // Returns how long the origin has run since it committed base_manifest, or 0 after a later
+  // commit. An origin up to 0.4.0 answers with InvalidArgument.
   virtual StatusOr<uint64_t> FetchHeadAgeMilliseconds() = 0;
 
   // Deletes learned traces, and returns their number. Needs a key that may write `message.path`.

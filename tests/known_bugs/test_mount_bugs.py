@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
-from harness.cluster import Cluster
 from harness.fault_relay import FaultRelay
 from harness.system_mount import start_reader
 from test_mount_cache_faults import make_records_read_only
@@ -20,7 +19,6 @@ from test_mount_offline import PACKAGES, publish_and_wait_for_adoption
 from test_mount_preload import imitate_blocked_store
 from test_mount_privileges import find_broker
 from test_mount_reload import offline_mount_with_root_in_memory, read_in_job  # noqa: F401
-from test_mount_tag import erase_cache, replace_option
 from test_mount_users import check_inode_limit_through_fusermount, run_script  # noqa: F401
 from test_mount_waiting import KERNEL_VERSION
 from test_path_walks import make_release

@@ -1,7 +1,6 @@
 """The open bugs of the origin, the replicas and purges. Each test states the correct behaviour."""
 
 import json
-import os
 import subprocess
 import tarfile
 import time

@@ -79,8 +79,8 @@ Status CheckAge(const nlohmann::json& status, Duration max_age) {
                           ToSeconds(max_age));
 }
 
-// A tag that is removed or has lost a move is a problem of all its followers at once, which a health
-// check must not drain.
+// A tag that is removed or has lost a move is a problem of all its followers at once, which a
+// health check must not drain.
 std::string GetFatalProblem(const nlohmann::json& status) {
   const std::string problem = status.value("problem", "");
   return problem == status.value("tag_warning", "") ? "" : problem;

@@ -135,7 +135,8 @@ Status RevisionFinder::CacheTags() {
       const RevisionIndex index,
       RevisionIndex::Open(catalogs_.blocking_reader(), manifest->manifest.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
-  for (const auto& [name, number] : tags) ZENITH_RETURN_IF_ERROR(index.FindRevision(number).status());
+  for (const auto& [name, number] : tags)
+    ZENITH_RETURN_IF_ERROR(index.FindRevision(number).status());
   return SaveTagRecord(kAllTagsRecordName, manifest, kAllTagsRecordTimeout);
 }
 
@@ -151,7 +152,8 @@ Status RevisionFinder::SaveTagRecord(std::string_view name,
   };
   if (record_pool_.TrySubmit(save_record) && result.wait_for(timeout) == std::future_status::ready)
     return result.get();
-  return UnavailableError("writes to the cache {} do not complete", Quote(options_.cache_directory));
+  return UnavailableError("writes to the cache {} do not complete",
+                          Quote(options_.cache_directory));
 }
 
 StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {

@@ -32,7 +32,8 @@ class RevisionFinder {
   Status RefreshManifest();
   StatusOr<Revision> FindAndRecordTag(const TreeReader& reader, std::string_view name);
   // Stops waiting for the cache disk after `timeout`. Logs a failed write.
-  Status SaveTagRecord(std::string_view name, const std::shared_ptr<const VerifiedManifest>& manifest, Duration timeout);
+  Status SaveTagRecord(std::string_view name,
+                       const std::shared_ptr<const VerifiedManifest>& manifest, Duration timeout);
   StatusOr<Revision> FindTagOffline(std::string_view name);
   TrustStore OpenTagRecord(std::string_view name) const;
 

@@ -97,7 +97,8 @@ void DisableCopyOnWrite(const FileDescriptor& file) {
   ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
 }
 
-StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const std::string& name, int flags) {
+StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const std::string& name,
+                                          int flags) {
   const auto file_system = MakeConfinedFileSystem(directory);
   const std::string path = directory + "/" + name;
   StatusOr<FileDescriptor> file = file_system->OpenDescriptor(path, flags, 0);
@@ -142,7 +143,8 @@ StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions
   return floor;
 }
 
-Status RevisionFloor::OpenRecordList(const std::string& list_name, const std::string& pointer_name) {
+Status RevisionFloor::OpenRecordList(const std::string& list_name,
+                                     const std::string& pointer_name) {
   const auto file_system = MakeConfinedFileSystem(directory_);
   Status status;
   const auto read_file = [&](std::string_view name) {
@@ -156,7 +158,8 @@ Status RevisionFloor::OpenRecordList(const std::string& list_name, const std::st
   std::vector<std::string_view> names = SplitText(list, '\n');
   for (const std::string& name : {last_name, name_}) {
     // The separator comes first, so that a torn append does not affect the next one.
-    if (Hash::FromHex(name).ok() && std::ranges::count(names, name) == 0) unlisted_names_ += "\n" + name;
+    if (Hash::FromHex(name).ok() && std::ranges::count(names, name) == 0)
+      unlisted_names_ += "\n" + name;
   }
   names.push_back(last_name);
   for (const std::string_view name : names) {
@@ -182,7 +185,8 @@ std::map<std::string, uint64_t> RevisionFloor::LoadNumbers(const KeyList& key_li
 
 uint64_t RevisionFloor::LoadNumber(const KeyList& key_list) const {
   uint64_t max_number = 0;
-  for (const auto& [name, number] : LoadNumbers(key_list)) max_number = std::max(max_number, number);
+  for (const auto& [name, number] : LoadNumbers(key_list))
+    max_number = std::max(max_number, number);
   return max_number;
 }
 

@@ -17,9 +17,9 @@ namespace zenith {
 class RevisionFloor {
  public:
   // Opens the record for this host and the cache directory, root key and tag of `options`. Every
-  // record that `mount_point` has used with that tag counts too, with its present number, if it is of
-  // the same repository. In a namespace of a single user, it must also be of the same cache directory.
-  // Needs the privileges of the mount's owner, which the other methods do not.
+  // record that `mount_point` has used with that tag counts too, with its present number, if it is
+  // of the same repository. In a namespace of a single user, it must also be of the same cache
+  // directory. Needs the privileges of the mount's owner, which the other methods do not.
   static StatusOr<std::unique_ptr<RevisionFloor>> Open(const ClientOptions& options,
                                                        const std::string& mount_point);
 

@@ -20,8 +20,7 @@ Status TagFollower::Start() {
   const bool is_offline = !tracker_.GetLastContactTime();
   if (options_.start_from_record || (is_offline && GetRevision().number != 0)) {
     // No job may start on a withdrawn revision before the first Update.
-    const auto tagged =
-        LookUpState(catalogs_.local_reader(), tracker_.GetManifest()->manifest);
+    const auto tagged = LookUpState(catalogs_.local_reader(), tracker_.GetManifest()->manifest);
     const MutexLock lock(mutex_);
     if (tagged.ok()) tag_state_ = tagged;
     return OkStatus();
@@ -35,7 +34,8 @@ StatusOr<TagFollower::TagState> TagFollower::LookUpState(const TreeReader& reade
                                                          const Manifest& manifest) const {
   TagState state;
   ZENITH_ASSIGN_OR_RETURN(state.revision, LookUpTag(reader, manifest, options_.tag));
-  ZENITH_ASSIGN_OR_RETURN(state.highest_number, LookUpHighestTaggedNumber(reader, manifest, options_.tag));
+  ZENITH_ASSIGN_OR_RETURN(state.highest_number,
+                          LookUpHighestTaggedNumber(reader, manifest, options_.tag));
   return state;
 }
 
@@ -185,9 +185,12 @@ Status TagFollower::CheckTag(uint64_t live_number) const {
   const uint64_t min_number = std::max(recorded_number_, live_number);
   if (state.revision.number >= min_number) return OkStatus();
   const std::string message = fmt::format(
-      "{0}: it names revision {1}, and a mount never goes back from {2}; move the tag to revision {2} or later",
+      "{0}: it names revision {1}, and a mount never goes back from {2}; move the tag to revision "
+      "{2} or later",
       context, state.revision.number, min_number);
-  return {state.highest_number >= min_number ? StatusCode::kOutOfRange : StatusCode::kFailedPrecondition, message};
+  return {state.highest_number >= min_number ? StatusCode::kOutOfRange
+                                             : StatusCode::kFailedPrecondition,
+          message};
 }
 
 std::optional<uint64_t> TagFollower::FindVoidedRevision() const {

@@ -42,8 +42,8 @@ class TagFollower {
   // True until an Update has succeeded for the adopted manifest.
   bool NeedsUpdate() const;
   // Returns kUnavailable if the last Update failed. If the tag is below the followed revision or
-  // below `live_number`, returns kOutOfRange if the index records that it was moved back from there.
-  // Otherwise, as after the loss of an unconfirmed move, or if the tag is absent, returns
+  // below `live_number`, returns kOutOfRange if the index records that it was moved back from
+  // there. Otherwise, as after the loss of an unconfirmed move, or if the tag is absent, returns
   // kFailedPrecondition.
   Status CheckTag(uint64_t live_number) const;
   // An error while only the RevisionFloor has the followed number.
