@@ -73,3 +73,5 @@ With the origin's clock 400 days ahead, `gc` still expired every untagged revisi
 A single machine without replicas has only one clock, and is not protected. Nor is a publish time that is too early but still
 ascends. The tests in `tests/history/test_retention.py` that simulated elapsed days by a step of the origin's clock alone now
 step the clock of `gc` too.
+
+[Z59](bugs/Z59-slow-clock-expires-revisions.md) later replaced all of this by the origin's cumulative run time.

@@ -14,17 +14,17 @@ A mount point names only its last floor, and the other repository's mount replac
 
 ## Fix
 
-None. The bug is open. It needs a name per repository, whose identity is not yet known when the daemon opens the file and drops its
-privileges.
+A mount point has an append-only list of its floors. The daemon reads them all before it drops its privileges, and obeys the highest of the same
+repository. The list is a new file, because version 0.4.0 overwrites its `.last` in place; the name in that file joins the list.
 
 ## Failed attempts
 
-None was built.
+A name per repository was not built: the repository's identity is unknown when the daemon opens the file.
 
 ## Cost
 
-None.
+A mount reads one small file for each cache directory, root key and host name that its mount point has had.
 
 ## Tests
 
-`test_mount_point_does_not_go_back_after_another_repository` is expected to fail.
+`test_mount_point_does_not_go_back_after_another_repository` and `test_floor_of_a_released_mount_applies_to_another_cache` in tests/test_mount_tag.py.

@@ -14,7 +14,7 @@ The record outside the cache was named without the machine, and was applied alth
 
 ## Fix
 
-Its name includes the host name.
+Its name includes the host name. For the host's root, the mount point's list of records (N4451) does not, so it survives a rename.
 
 ## Failed attempts
 
@@ -22,9 +22,9 @@ Skipping the check for a cache that had passed it once caused N1101.
 
 ## Cost
 
-A machine that is renamed and then loses its cache before a mount has no record. That case is open.
+Another user's mount has no record if its machine is renamed and loses the cache before the next mount. Machines must not share root's directory.
 
 ## Tests
 
 None covers the shared directory. The test of the failed attempt was replaced in N1101.
-`test_renamed_host_does_not_go_back_after_losing_its_cache` in tests/known_bugs/test_mount_bugs.py shows what is open.
+`test_renamed_host_does_not_go_back_after_losing_its_cache` in tests/test_mount_tag.py covers the rename.

@@ -18,11 +18,12 @@ Each decision has only the inputs below.
 
 ## Fix
 
-None is possible.
+Only the second has one.
 
 1. The device has the same bytes, inodes and times as after a power loss at the moment of the snapshot, and the origin has no node to ask. Skipping
    numbers at every start fails too, because the rollback also undoes the record of the skip. Numbers from the clock would rely on the clock.
-2. Clocks that are all ahead by 20 days read the same as after a pause of 20 days, when those revisions must expire.
+2. This entry first argued that clocks that are 20 days ahead read the same as after a pause of 20 days, when those revisions must expire. They
+   need not, because a late expiry is safe. [Z59](Z59-slow-clock-expires-revisions.md) counts the origin's run time instead.
 3. `tar` reports an unreadable file only in its exit code, and writes a well-formed archive, equal to that of a directory without the file. Only
    the caller sees that code. Publishing the directory, or an archive file after checking the code, avoids the case.
 4. Zenith has no access to backups, and HTTP gives a server no way to evict an immutable object from a cache that never asks again.

@@ -14,26 +14,24 @@ The publish time was the only record of a replacement, and `gc` distrusted it on
 
 ## Fix
 
-The origin compares its clock with the lower median of its replicas' clocks, and with its own latest reading since the previous commit, advanced by
-the monotonic clock. After a restart, that reading is the stored timestamp. If either is over a minute later, the revision's record gets the optional
-link `corrected-time`, from which `gc` counts unless `--keep` is 0.
-
-An origin without replicas takes the publisher's clock instead of the median.
-
-Open: if that clock is behind too, as on the same machine, its correction looks like time that has passed while the origin was down.
+Retention reads no wall clock. Each revision records the origin's cumulative monotonic run time. `state/head-age` holds the run time since the
+last commit, with a checksum and the hash of that manifest. `gc` asks for it in a signed request, and expires what was replaced at least `--keep`
+of run time ago. Records of earlier versions count as time 0.
 
 ## Failed attempts
 
-None was built. Correcting the publish time itself would let one replica's wrong clock change mtimes, `zenith log` and the workers' freshness.
+Version 0.4.0 compared the origin's clock with the median of its replicas' clocks, the publisher's clock and its own latest reading, and recorded
+a `corrected-time`. If all were behind, their correction still looked like downtime, and if all were ahead, revisions expired early (Z121).
+Correcting the publish time itself would have let one wrong clock change mtimes, `zenith log` and the workers' freshness.
+
+Not built: a total in the state file. An origin that returns after another has replaced it would apply its larger total to the other's commits.
+Also not built: the run time in `/status`, whose forgery would expire revisions.
 
 ## Cost
 
-A clock that was ahead retains one revision that much longer, and replicas whose median is ahead retain all revisions of that period.
-Without replicas, a publisher whose clock is ahead does the same.
+Downtime lengthens the retention, a crash by up to a minute more, and a lost disk by the time since the last commit. The first expiry after
+the upgrade waits a whole period. The `gc` command of 0.4.0 selects revisions itself, and still does so by the date.
 
 ## Tests
 
-`test_publish_with_a_slow_origin_clock_shortens_no_retention` in tests/test_gc_clocks.py.
-`test_clock_of_publisher_corrects_that_of_an_origin_without_replicas` is beside it.
-
-Expected to fail: `test_nothing_expires_early_after_all_clocks_were_behind` in tests/known_bugs/test_server_bugs.py.
+tests/test_gc_clocks.py and tests/history/test_retention.py.

@@ -86,7 +86,6 @@ class ClientImpl final : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) override {
     return finder_.FindTag(name, user_id);
   }
-  Status CacheTags() override { return finder_.CacheTags(); }
   bool IsOnline() const override { return tracker_.IsOnline(); }
   std::vector<Revision> ListLoggedRevisions() override {
     return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());
@@ -128,6 +127,7 @@ class ClientImpl final : public Client {
     const TreeReader reader = MakeStoringReader(catalogs_, blocks_, is_cancelled);
     ZENITH_RETURN_IF_ERROR(LoadCatalogs(reader, root, path, is_recursive));
     ZENITH_RETURN_IF_ERROR(tracker_.RestoreRecord());
+    ZENITH_RETURN_IF_ERROR(AddContext(finder_.CacheTags(reader), "cannot cache the tags"));
     return tag_follower_.RestoreRecord(reader);
   }
   Duration GetPinnedRetryTime() const override {

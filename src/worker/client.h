@@ -59,8 +59,6 @@ class Client {
     return FindRevision(number);
   }
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) = 0;
-  // Loads what FindTag needs to resolve every tag of the adopted manifest offline. Blocks.
-  virtual Status CacheTags() { return OkStatus(); }
 
   // True if a replica has answered within the manifest lifetime.
   virtual bool IsOnline() const { return true; }

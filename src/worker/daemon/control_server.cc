@@ -131,7 +131,6 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
     ZENITH_RETURN_IF_ERROR(
         context_.client().StoreMetadata(node.revision.root, path, command.contains("recursive"),
                                         [&] { return cancellation.IsCancelled(); }));
-    ZENITH_RETURN_IF_ERROR(AddContext(context_.client().CacheTags(), "cannot cache the tags"));
     return nlohmann::json::object();
   }
   if (name == "pin") return PinRevision(command, node, caller.uid);

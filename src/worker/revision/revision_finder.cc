@@ -129,11 +129,10 @@ StatusOr<Revision> RevisionFinder::FindAndRecordTag(const TreeReader& reader,
   return revision;
 }
 
-Status RevisionFinder::CacheTags() {
+Status RevisionFinder::CacheTags(const TreeReader& reader) {
   const auto manifest = tracker_.GetManifest();
-  ZENITH_ASSIGN_OR_RETURN(
-      const RevisionIndex index,
-      RevisionIndex::Open(catalogs_.blocking_reader(), manifest->manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader, manifest->manifest.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
   for (const auto& [name, number] : tags)
     ZENITH_RETURN_IF_ERROR(index.FindRevision(number).status());

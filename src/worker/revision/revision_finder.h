@@ -11,7 +11,7 @@
 
 namespace zenith {
 
-// Implements Client::FindRevision, FindTag and CacheTags. Thread-safe.
+// Implements Client::FindRevision and Client::FindTag. Thread-safe.
 //
 // Every publish changes the revision index, which a client fetches only on demand. So for each tag,
 // the cache directory records the manifest under which it last resolved. That manifest's index is
@@ -23,7 +23,8 @@ class RevisionFinder {
   // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
   StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t job_user_id);
-  Status CacheTags();
+  // Loads through `reader` what FindTag needs to resolve every tag of the adopted manifest offline.
+  Status CacheTags(const TreeReader& reader);
 
  private:
   Status RefreshWithinLimit(const std::function<bool()>& is_name_absent,
