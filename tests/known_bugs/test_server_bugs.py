@@ -1,6 +1,5 @@
 """The open bugs of the origin, the replicas and purges. Each test states the correct behaviour."""
 
-import json
 import subprocess
 import tarfile
 import time
