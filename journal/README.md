@@ -13,14 +13,14 @@ An entry describes the code and the figures of its time, and names at its top an
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md) |
 | Sites | [Hit path](proxy-hit-path.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [peer exchange](peer-exchange.md), [peer sets](peer-sets.md) |
 | Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [backup proxies and published replicas](changing-sources.md), [slow and faulty sources](failure-model.md), [one verifier and one state machine](fetch-state-machine.md), [new mounts](new-mounts.md), [freshness and health](freshness.md), [miss latency](miss-latency.md) |
-| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [checkpoints](checkpoints.md), [the CPU time of a cold start](cold-start-cpu.md) |
+| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [checkpoints](checkpoints.md), [an exact bound on waste](proven-use.md), [the CPU time of a cold start](cold-start-cpu.md) |
 | Traces | [Learning and pushing](trace-learning.md), [which traces are kept](trace-selection.md), [mapping to a rebuilt release](trace-inheritance.md), [index pages and package trees](index-pages.md) |
 | The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
 | Deployment | [Job pinning](job-pinning.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md) |
 | Targets | [Which speed targets are met and missed](targets.md) |
 | Structure | [One mechanism per job](one-mechanism.md) |
-| Checks | [History checker](history-checker.md), [which checks run where](ci-time.md) |
+| Checks | [History checker](history-checker.md), [which checks run where](ci-time.md), [repeatable checks](ci-determinism.md), [the unit tests' clock and seeds](test-clock.md) |
 | Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md), [the caveats](caveat-review.md), [the promises of 0.3.0](third-promise-check.md) |
 
 [experiments/](experiments) holds code that was measured and not adopted.
