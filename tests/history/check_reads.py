@@ -1,7 +1,6 @@
 """Checks what mounts returned: integrity, one revision at a time, and monotonic revisions."""
 
 import bisect
-import collections
 import heapq
 import math
 from typing import Iterator, Union
@@ -49,14 +48,10 @@ def _check_live_mount(
     In order of start time, each read gets the lowest revision that explains it and is not below
     the revision of any read that had ended. If this greedy assignment fails, every one does.
     """
-    state_losses = collections.deque(timeline.list_state_losses(mount))
     unfinished: list[tuple[float, int]] = []
     floor = highest_read = -1
     upgrade_time = timeline.get_upgrade_time(mount)
     for read in sorted(reads, key=lambda read: read.start):
-        while state_losses and state_losses[0] <= read.start:
-            state_losses.popleft()
-            unfinished, floor, highest_read = [], -1, -1
         while unfinished and unfinished[0][0] < read.start:
             floor = max(floor, heapq.heappop(unfinished)[1])
         if isinstance(read, RevisionRead):
@@ -125,11 +120,8 @@ def check_jobs(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
         index = bisect.bisect_left(mount_samples, (job.start, 0))
         if job.requested_revision is not None or index == 0:
             continue
-        sample_end, shown = mount_samples[index - 1]
-        session_start = timeline.get_session_start(job.mount, sample_end)
-        lost_state = any(restart.disk != "kept" and session_start <= restart.time <= job.end
-                         for restart in timeline.restarts.get(job.mount, ()))
-        if job.revisions[0] < shown and not lost_state:
+        shown = mount_samples[index - 1][1]
+        if job.revisions[0] < shown:
             yield Violation("monotonic revision", f"job on {job.mount} at {job.start} got "
                             f"revision {job.revisions[0]} after the mount showed {shown}")
 

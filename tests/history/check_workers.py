@@ -3,7 +3,9 @@
 import bisect
 from typing import Iterator
 
-from .events import ReadFailure, RevisionRead, Route, ServedManifest, StatusReport, Update
+from .events import (
+    ReadFailure, RefusedMount, RevisionRead, Route, ServedManifest, StatusReport, Update,
+)
 from .timeline import PROXY_RECOVERY_S, Counts, Timeline, Violation, group_by
 
 # A node under one of these faults still answers a new mount in time.
@@ -17,10 +19,31 @@ REPORT_DELAY_MAX_S = 1.0
 UNEXPLAINED_REPORT_COUNT_MAX = 3
 
 
+def _list_current_replicas(timeline: Timeline, route: Route, refusal: RefusedMount) -> list[str]:
+    """Returns the replicas that could give the mount a confirmed revision at or above its floor."""
+    history = timeline.history
+    restart_time = max((restart.time for restart in timeline.restarts.get(route.mount, ())
+                        if restart.time <= refusal.time), default=refusal.time)
+    confirmed_revisions = [update.revision for update in history.get_events(Update)
+                           if update.confirmed and update.end < restart_time
+                           and update.revision and update.revision >= refusal.floor_revision]
+    start = restart_time - (PROXY_RECOVERY_S if route.proxies else 0)
+    if not confirmed_revisions or not timeline.has_healthy_proxy(
+            route, start, refusal.time, ANSWERING_FAULTS):
+        return []
+    required_revision = min(confirmed_revisions)
+    replicas = {served.server for served in history.get_events(ServedManifest)
+                if served.is_replica and served.revision >= required_revision
+                and served.end < restart_time - timeline.clock_skew_s}
+    return sorted(replica for replica in replicas
+                  if timeline.is_healthy(replica, start, refusal.time, ANSWERING_FAULTS))
+
+
 def check_remounts(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
-    """Checks the first revision after each cache loss against the replicas that could answer."""
+    """Checks that no mount goes back after a cache loss, or refuses to start without a need."""
     history = timeline.history
     reads_by_mount = group_by(history.get_events(RevisionRead), "mount")
+    refusals_by_mount = group_by(history.get_events(RefusedMount), "mount")
     for route in history.get_events(Route):
         reads = sorted(reads_by_mount[route.mount], key=lambda read: read.start)
         for restart in timeline.restarts.get(route.mount, ()):
@@ -28,24 +51,13 @@ def check_remounts(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
             if restart.disk == "kept" or not 0 < index < len(reads):
                 continue
             before, after = reads[index - 1], reads[index]
-            required_revision = max(
-                (update.revision or 0 for update in history.get_events(Update) if update.confirmed
-                 and update.end < restart.time and (update.revision or 0) <= before.revision),
-                default=0)
-            start = restart.time - (PROXY_RECOVERY_S if route.proxies else 0)
-            replicas = {served.server for served in history.get_events(ServedManifest)
-                        if served.is_replica and served.revision >= required_revision
-                        and served.end < restart.time - timeline.clock_skew_s}
-            replicas = {replica for replica in replicas
-                        if timeline.is_healthy(replica, start, after.end, ANSWERING_FAULTS)}
-            if not replicas or not timeline.has_healthy_proxy(
-                    route, start, after.end, ANSWERING_FAULTS):
-                continue
             counts["remount_checks"] += 1
-            if after.revision < required_revision:
+            if after.revision < before.revision:
                 yield Violation("monotonic revision", f"{route.mount} lost its cache and went from "
-                                f"revision {before.revision} to {after.revision} at {after.start}, "
-                                f"although {sorted(replicas)} served revision {required_revision}")
+                                f"revision {before.revision} to {after.revision} at {after.start}")
+        for refusal in refusals_by_mount[route.mount]:
+            if replicas := _list_current_replicas(timeline, route, refusal):
+                yield Violation("availability", f"{refusal}, although {replicas} were current")
 
 
 def check_reported_ages(timeline: Timeline, counts: Counts) -> Iterator[Violation]:

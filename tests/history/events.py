@@ -191,6 +191,15 @@ class Fault:
 
 
 @dataclass
+class RefusedMount:
+    """A mount had exited by `time`, because no source offered `floor_revision` or a later one."""
+
+    mount: str
+    time: float
+    floor_revision: int
+
+
+@dataclass
 class Restart:
     """A node's process was dead at `time` and was started afterwards."""
 
@@ -240,7 +249,7 @@ EVENT_TYPES: dict[str, type] = {
     for event_type in (
         Update, StoredRevision, ServedManifest, Session, RevisionRead, Observation, Job,
         ReadFailure, SwitchCommand, ProbeCount, Fault, Restart, Phase, Route, ProcessFailure,
-        StatusReport, Upgrade, PurgedFile, PurgeSearch,
+        RefusedMount, StatusReport, Upgrade, PurgedFile, PurgeSearch,
     )
 }
 

@@ -5,13 +5,14 @@ import contextlib
 import http.client
 import json
 import random
+import re
 import time
 
 from harness import wait_until
 
 from .commands import HANG_TIMEOUT_S, require_success, try_zenith
 from .deployment import AREA_COUNT, REPLICA_COUNT, Deployment
-from .events import Fault, ProcessFailure, Restart, get_time
+from .events import Fault, ProcessFailure, RefusedMount, Restart, get_time
 from .network_faults import LINK_FAULTS
 from .nodes import Node
 from .reader import ReaderOptions, record_job
@@ -24,6 +25,7 @@ DAMAGED_OBJECT_COUNT = 3
 DAMAGED_CACHE_FILE_COUNT = 40
 MIN_PUBLISH_WINDOW_S = 1.5  # Long enough for a publisher that is retrying to get through.
 WORKER_KILL_INTERVAL_S = 0.25
+FLOOR_REFUSAL = re.compile(r"used revision (\d+) before it lost its cache")
 DISKS_BY_RESTART_FAULT = {"kill": "kept", "terminate": "kept", "old_disk": "old",
                           "empty_disk": "empty", "damaged_disk": "damaged"}
 
@@ -58,16 +60,21 @@ class FaultInjector:
     def start_node(self, node: Node, disk: str = "kept") -> None:
         """A mount that has lost its cache may refuse to start while all its sources are faulty.
 
+        It may also refuse a revision below its floor, which check_remounts judges.
         Every other start must succeed at the first attempt.
         """
         may_refuse = node.role == "mount" and disk != "kept" and self._has_only_faulty_sources(node)
 
         def try_start() -> bool:
+            log_size = len(node.read_log()) if node.log_path.exists() else 0
             try:
                 node.start()
             except AssertionError:
-                if not may_refuse or node.process.returncode != 1:
+                refusal = FLOOR_REFUSAL.search(node.read_log(), log_size)
+                if not (may_refuse or refusal and disk != "kept") or node.process.returncode != 1:
                     raise
+                if refusal:
+                    self._log.append(RefusedMount(node.name, get_time(), int(refusal[1])))
                 node.shut_down()
             return node.is_running()
 

@@ -76,8 +76,10 @@ class Node(Process):
             path.mkdir(parents=True, exist_ok=True)
         self._clock_path.write_bytes(bytes(8))
         self.environment = make_clock_environment(clock_library, self._clock_path)
-        self.environment["XDG_STATE_HOME"] = str(self.data_directory)  # Lost with the disk.
+        self._state_disk = work_directory / "states" / name  # Keeps the revision floor.
+        self.environment["XDG_STATE_HOME"] = str(self._state_disk)
         mount_tmpfs(self._disk)
+        mount_tmpfs(self._state_disk)
 
     def start(self) -> "Node":
         """Starts the process and waits until it is usable. Raises AssertionError if it exits."""
@@ -110,6 +112,7 @@ class Node(Process):
     def close(self) -> None:
         self.shut_down()
         unmount_tmpfs(self._disk)
+        unmount_tmpfs(self._state_disk)
         shutil.rmtree(self._snapshot, ignore_errors=True)
 
     def list_sanitizer_reports(self) -> list[str]:

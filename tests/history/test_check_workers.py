@@ -2,12 +2,15 @@
 
 import pytest
 
-from .events import Fault, ReadFailure, Restart, RevisionRead, ServedManifest, Session, StatusReport
+from .events import (
+    Fault, ReadFailure, RefusedMount, Restart, RevisionRead, ServedManifest, Session, StatusReport,
+)
 from .test_checker import list_violated_promises
 
 REMOUNT_ON_OLDER_REVISION = [
     Fault("mount", "empty_disk", 49, 51), Restart("mount", 50, "empty"), Session("mount", 51),
     RevisionRead("mount", 52, 52.1, 2)]
+REFUSED_REMOUNT = [*REMOUNT_ON_OLDER_REVISION[:2], RefusedMount("mount", 50.5, 3)]
 
 
 def make_failing_reads(problem):
@@ -19,10 +22,12 @@ def make_failing_reads(problem):
 
 @pytest.mark.parametrize("events, expected_promises", [
     (REMOUNT_ON_OLDER_REVISION, {"monotonic revision"}),
-    ([*REMOUNT_ON_OLDER_REVISION, Fault("replica", "late_reply", 49, 53)], {"monotonic revision"}),
-    ([*REMOUNT_ON_OLDER_REVISION, Fault("replica", "partition", 49, 53)], set()),
-    ([*REMOUNT_ON_OLDER_REVISION, Fault("replica", "partition", 49, 53),
-      ServedManifest("other", True, 30, 30.1, 30.2, 3)], {"monotonic revision"}),
+    ([*REMOUNT_ON_OLDER_REVISION, Fault("replica", "partition", 49, 53)], {"monotonic revision"}),
+    (REFUSED_REMOUNT, {"availability"}),
+    ([*REFUSED_REMOUNT, Fault("replica", "late_reply", 49, 53)], {"availability"}),
+    ([*REFUSED_REMOUNT, Fault("replica", "partition", 49, 53)], set()),
+    ([*REFUSED_REMOUNT, Fault("replica", "partition", 49, 53),
+      ServedManifest("other", True, 30, 30.1, 30.2, 3)], {"availability"}),
     ([StatusReport("mount", 60, 60.1, 2, 1, "")], {"truthful status"}),
     ([StatusReport("mount", 60, 60.1, 2, 31, "")], set()),
     ([StatusReport("mount", 60, 60.1, 2, 1, ""),

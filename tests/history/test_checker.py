@@ -192,10 +192,6 @@ PERMITTED_BEHAVIOURS = {
     "disconnection after a kill of the mount": [
         Fault("mount", "kill", 14, 17), Restart("mount", 16.5, "kept"),
         ReadFailure("mount", 15, 16, "", "ENOTCONN")],
-    "older revision after losing the cache and the current replica": [
-        Fault("replica", "partition", 49, 53),
-        Fault("mount", "empty_disk", 49, 51), Restart("mount", 50, "empty"), Session("mount", 51),
-        RevisionRead("mount", 52, 52.1, 2)],
     "missing file in a straddling walk before the upgrade": [
         Upgrade("mount", 30), replace_result(make_observation(21, 1, 2, WALK_LATEST, 2), "ENOENT")],
     "late adoption behind a paused proxy": [

@@ -90,10 +90,3 @@ class Timeline:
         """Returns the time until which `node` may have run an earlier release."""
         return max((upgrade.time for upgrade in self.history.get_events(Upgrade)
                     if upgrade.node == node), default=-math.inf)
-
-    def list_state_losses(self, mount: str) -> list[float]:
-        """Returns the start of each session that followed a loss of the mount's stored state."""
-        starts = self._session_starts.get(mount, [])
-        indexes = {bisect.bisect_left(starts, restart.time - self.clock_skew_s)
-                   for restart in self.restarts.get(mount, ()) if restart.disk != "kept"}
-        return [starts[index] for index in sorted(indexes) if index < len(starts)]
