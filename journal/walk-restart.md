@@ -86,7 +86,9 @@ found the added directory far more often, 196 times in 518 switches against 5 be
 guess was machine load. The cause is that a successful watch keeps the inode, so the directory counts as
 known whenever it is added again. With each watch removed at once, it was 8 in 603.
 
-## What remains inexact
+## What remained inexact in 0.4.0
+
+[Z38](bugs/Z38-walk-ends-at-added-directory.md) has the refusals that replaced the link gate and the timeouts.
 
 - **Anonymous callers.** The kernel sends thread ID 0 for a caller outside the daemon's PID namespace, so
   a restart cannot be attributed. The link gate remains for them, and now waits for their requests in

@@ -12,12 +12,11 @@ import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness import ZENITH_BINARY, path_walker, run_zenith, wait_until
+from harness import path_walker, run_zenith
 from harness.fault_relay import FaultRelay
 from harness.trees import write_tree
 
@@ -82,7 +81,9 @@ def restart_daemon(mount, version):
     os.kill(mount.get_status()["worker_pid"], signal.SIGKILL)
 
 
-@pytest.mark.parametrize("scenario", ["free", "cold", "starved", "idle", "cold-starved-restarts"])
+@pytest.mark.parametrize("scenario", [
+    "free", "cold", "starved", "cold-starved-restarts",
+    pytest.param("idle", marks=[pytest.mark.real_time, pytest.mark.starves_threads])])
 def test_system_calls_stay_in_one_revision(cluster, tmp_path, scenario):
     stop_file = tmp_path / "stop"
     with contextlib.ExitStack() as stack:
@@ -96,7 +97,10 @@ def test_system_calls_stay_in_one_revision(cluster, tmp_path, scenario):
             # The next version is small, so that its switch overtakes the walks in this one.
             is_nested = "cold" in scenario and version % 2 == 1
             revision = publish_version(cluster, mount.path, version, is_nested)
-            run_zenith("switch", mount.path)
+            previous_revision = mount.get_revision()
+            while (result := run_zenith("switch", mount.path, expected_exit_code=None)).returncode:
+                assert scenario == "idle" and "switch is postponed" in result.stderr, result.stderr
+                assert mount.get_revision() == previous_revision
             assert mount.get_revision() == revision
 
         switch_to(0)
@@ -127,31 +131,3 @@ def test_system_calls_stay_in_one_revision(cluster, tmp_path, scenario):
         counts = [json.load(walker.stdout) for walker in walkers]
         print(f"{scenario}: {SWITCH_COUNT} switches, results {counts}")
         assert [list(count) for count in counts] == [["correct"]] * WALKER_COUNT
-
-
-def test_cold_walk_from_outside_the_pid_namespace_of_the_mount(cluster, tmp_path):
-    cluster.start_origin()
-    mount_path = tmp_path / "contained"
-    mount_path.mkdir()
-    publish_version(cluster, mount_path, 0)
-    with contextlib.ExitStack() as stack:
-        relay = stack.enter_context(FaultRelay(cluster.origin.port))
-        start_process(stack, "unshare", "--pid", "--kill-child", ZENITH_BINARY, "mount", relay.url,
-                      mount_path, "--trust", cluster.trust_key, "--cache", tmp_path / "cache",
-                      "--switch", "manual", "--no-prefetch", "--foreground",
-                      stderr=stack.enter_context(open(tmp_path / "mount.log", "w")))
-        stack.callback(subprocess.run, ["umount", "--force", "--lazy", mount_path])
-        wait_until((mount_path / "tree").exists)
-        assert "host's PID namespace" in (tmp_path / "mount.log").read_text()
-        pool = stack.enter_context(ThreadPoolExecutor())
-        contents = make_release("blue", is_nested=True) | {"current": Path("blue")}
-        cluster.publish(contents, "/cold")
-        run_zenith("switch", mount_path)
-        assert os.readlink(mount_path / "cold/current") == "blue"
-        cluster.publish({"blue/a/b/file": "unreleased", "green/a/b/file": "live",
-                         "current": Path("green")}, "/cold")
-        run_zenith("run", mount_path, "--revision=3", "--", "find", mount_path)
-        delay_large_objects(relay, 0.5)
-        content = pool.submit((mount_path / "cold/current/a/b/file").read_text)
-        run_zenith("switch", mount_path)
-        assert content.result() == "live"

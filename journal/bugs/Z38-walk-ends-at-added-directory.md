@@ -24,8 +24,23 @@ unlisted calls, the broker looks for `filename_lookup` in `/proc/TID/stack`.
 A walk could also get the parent's attributes just before the switch, and take its next step after it. `DirectoryGate` holds the requests
 for those attributes before the commit, until the earlier senders have slept or used 20 ms of CPU time, and their lookups are answered.
 
-Still open: a thread that is starved for longer than the gate waits, or preempted between a cached permission check and its next step;
-watches where the stack is unreadable; and the cases of Yama, overlayfs and anonymous callers in journal/walk-restart.md.
+That left guesses, which 0.5.0 replaces with refusals.
+
+| Guess in 0.4.0 | Now |
+|---|---|
+| A sleeping thread has left its walk. A sleep of 0.7 s in another FUSE file system returned wrong content. | It has not if its call has a path or is unreadable, or if an unlisted call sleeps uninterruptibly. |
+| An anonymous walk has ended after 200 ms without a request. | It gets `EIO` for a live symlink. `LinkGate` and its stages are deleted. |
+| A thread has advanced when a gate times out. | The switch fails after 30 s and is retried. |
+| Only the senders of a `GETATTR` can be at a directory. | After a cached permission check any thread can, so the gate waits for all. |
+| An unidentified call or watch needs no restart. | It is restarted, and may see `ESTALE`. |
+
+A postponed switch and a refused symlink leave the mount healthy: otherwise one job could make a health check drain its node. The tag is
+resolved during the wait, because it shares the switching thread.
+
+Assumptions that remain: 20 ms of CPU time end a walk; an unreadable process 1 is in no walk (it was unreadable even for root on the test
+machine, which would have ended caching for good); an unlisted call that sleeps interruptibly outside `filename_lookup` is in no walk; and
+an uninterruptible sleep that lasts while all other threads have advanced is not between a permission check and its lookup. Waiting for the
+last would let any hung NFS mount stop all switches. On Linux 6.19 to 7.1, anonymous callers still get 200 ms to store a reply.
 
 ## Failed attempts
 
@@ -39,13 +54,16 @@ With that build, the script had 0 wrong results in 716 switches, against 211 wit
 
 Holding the new walks at the added directory cannot work: an old walk would wait in the kernel for the held lookup of the same name.
 
+Replacing the switch by a mount flip or a root symlink gave 6 to 15 results of neither revision in 3,000 flips, because an absolute link
+crosses the mount point again.
+
 Not built: holding the lookups of changed links until every older walk has ended. The end of a walk is known only once its thread sleeps or
 has had 20 ms of CPU time, which took 8 s for one starved process, and every program that uses such a link would wait meanwhile.
 
 ## Cost
 
-A switch that adds a directory can take up to 4 s longer, and holds the paths through the parent for up to 2 s of them. Both happen only
-while a thread that has used that parent is starved. Until the old walks have ended, each path through the parent costs a request.
+A switch that waits for all threads took 0.2 to 2 s at a load of 44 on 32 cores, beside compilers at niceness 10. So the `SCHED_IDLE`
+scenario of the tests runs alone. Until the old walks have ended, each path through the parent costs a request.
 
 ## Tests
 
@@ -55,5 +73,4 @@ affected.
 
 On a loaded machine, the script had 2 wrong results in 717 switches before the fix, and 0 in 347 after it, which proves little.
 
-`test_stalled_walk_from_another_pid_namespace_stays_in_one_revision`
-in tests/known_bugs/test_mount_bugs.py shows what is open.
+tests/test_path_walk_refusals.py covers the sleeps, the postponed switch and the anonymous callers.

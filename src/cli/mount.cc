@@ -97,6 +97,7 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
       if ((*flag_states)[index]) options->launch.kernel.flags |= kMountFlags[index].value;
     }
     options->server.switch_automatically = *switch_mode == "auto";
+    options->server.allows_other_users = options->launch.kernel.allow_other_users || geteuid() == 0;
     return RunMountDaemon(*options);
   });
 });

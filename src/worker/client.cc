@@ -140,7 +140,8 @@ class ClientImpl final : public Client {
   void SetPreloadTarget(PreloadTarget* target) override { executor_.SetPreloadTarget(target); }
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override {
     io_errors_.Add();
-    read_health_->RecordIoError();
+    // The refusal of an unidentified caller is no fault of the mount.
+    if (!absl::IsUnauthenticated(error)) read_health_->RecordIoError();
     errors_->AddError(fmt::format("I/O error on {}: {}", Quote(path), error), user_id);
   }
   void ReportStall(bool has_failed) override {

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -21,46 +20,11 @@ from test_mount_privileges import find_broker
 from test_mount_reload import offline_mount_with_root_in_memory, read_in_job  # noqa: F401
 from test_mount_users import check_inode_limit_through_fusermount, run_script  # noqa: F401
 from test_mount_waiting import KERNEL_VERSION
-from test_path_walks import make_release
 
 pytestmark = [
     pytest.mark.xfail(reason="a known issue of README.md", strict=False),
     pytest.mark.skipif(os.geteuid() != 0, reason="needs root for mounts and namespaces"),
 ]
-
-
-def test_stalled_walk_from_another_pid_namespace_stays_in_one_revision(cluster):
-    """Z38"""
-    with FaultRelay(cluster.start_origin().port) as relay:
-        contents = make_release("blue/unchanged", is_nested=True)
-        cluster.publish(contents | {"blue/file": "old", "current": Path("blue")}, "app")
-        mount = cluster.start_mount("--no-prefetch", "--timeout=100s", sources=[relay])
-        mount.stop()
-        mount.binary = "unshare"
-        mount.arguments[:0] = ["--pid", "--kill-child", ZENITH_BINARY]
-        is_held, is_released = threading.Event(), threading.Event()
-
-        def hold_large_catalogs(path, status, body):
-            if len(body) > 10_000:
-                is_held.set()
-                is_released.wait(90)
-            return status, body
-
-        try:
-            unchanged = mount.start().path / "app/current/unchanged"
-            (unchanged / "a").stat()
-            relay.rewrite = hold_large_catalogs
-            reader = subprocess.Popen(["cat", unchanged / "a/b/../../../file"],
-                                      stdout=subprocess.PIPE)
-            assert is_held.wait(60)
-            changes = {"blue/file": "unreleased", "green/file": "new", "current": Path("green"),
-                       "green/unchanged/a/b": None}
-            mount.wait_for_revision(cluster.publish(changes, "app", "--overlay")["revision"])
-            is_released.set()
-            assert reader.communicate(timeout=60)[0] in (b"old", b"new")
-        finally:
-            is_released.set()
-            mount.kill()
 
 
 def test_listing_outlasts_the_history_of_switches(cluster):

@@ -161,6 +161,8 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   if (!metrics_server.ok()) LogError("no metrics are served: {}", metrics_server.status());
 
   options.server.mount_point = process.mount_point();
+  options.server.may_have_anonymous_callers =
+      MayHaveAnonymousCallers(options.server.allows_other_users);
   options.server.fail_pending_requests = process.is_crash_looping();
   options.server.on_unmount = &DaemonProcess::ReportUnmount;
   options.server.hooks = MakeControlHooks(

@@ -20,7 +20,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       inode_limit_(options_.max_inode_count),
       context_(client, options_.variants, Channel(device_descriptor, options_.clone_descriptor),
                &state->nodes, first_revision, options_.max_inode_count),
-      walks_(&context_, options_.mount_point, options_.drain_time,
+      walks_(&context_, options_.allows_other_users, options_.may_have_anonymous_callers,
              [this] { return loop_.ListPendingRequests(); }),
       switcher_(&context_, &walks_, device_number_),
       policy_(&context_, &switcher_, options_.switch_automatically),
@@ -48,6 +48,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
 
 MountServer::~MountServer() {
   context_.client().SetAdoptionCallback([](const Revision&) {});
+  walks_.CancelWaits();
   context_.client().Stop();
 }
 

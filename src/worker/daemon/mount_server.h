@@ -21,7 +21,8 @@ struct MountServerOptions {
   VariantLinks variants;
   PreloadOptions preload;
   Duration max_poll_time = std::chrono::microseconds(100);  // See PollPolicy.
-  Duration drain_time = std::chrono::milliseconds(200);     // See LinkGate.
+  bool allows_other_users = true;                           // The kernel's allow_other.
+  bool may_have_anonymous_callers = false;                  // See MayHaveAnonymousCallers.
   bool fail_pending_requests = false;                       // See RequestLoop::Start.
   bool answers_open_requests = false;                       // See CanReclaimDeadlock.
   int clone_descriptor = -1;                                // See Channel.

@@ -132,6 +132,7 @@ TEST_F(MountServerTest, SharedFileOutlivesTheRevisionThatItWasLastSeenIn) {
 }
 
 TEST_F(MountServerTest, InodeCountStaysBoundedOverManyRevisions) {
+  if (TryRunTestInPidNamespace()) return;
   if (geteuid() != 0) GTEST_SKIP() << "needs root";
   Mount({});
   for (int revision = 2; revision <= 1100; ++revision) {

@@ -23,6 +23,11 @@ Status SwitchPolicy::CheckTag() const {
   return follower->CheckTag(context_.table().GetLiveRevision().number);
 }
 
+Status SwitchPolicy::CheckSwitches() const {
+  const Status outcome = switcher_.GetLastOutcome();
+  return is_automatic_ && !absl::IsAborted(outcome) ? outcome : OkStatus();
+}
+
 bool SwitchPolicy::NeedsUpdate() const {
   const TagFollower* follower = context_.client().GetTagFollower();
   return (follower != nullptr && follower->NeedsUpdate()) ||
@@ -32,8 +37,13 @@ bool SwitchPolicy::NeedsUpdate() const {
 void SwitchPolicy::Update() {
   TagFollower* follower = context_.client().GetTagFollower();
   if (follower != nullptr) follower->Update(/*may_advance=*/is_automatic_);
+  if (!is_automatic_) return;
+  const auto follow_tag = [follower] {
+    if (follower != nullptr && follower->NeedsUpdate()) follower->Update(/*may_advance=*/true);
+  };
   // The switcher logs a failure.
-  if (is_automatic_) switcher_.SwitchTo(GetTargetRevision(context_.client())).IgnoreError();
+  switcher_.SwitchTo(GetTargetRevision(context_.client()), {.on_waiting = follow_tag})
+      .IgnoreError();
 }
 
 Status SwitchPolicy::SwitchOnCommand(Cancellation& cancellation) {

@@ -20,7 +20,8 @@ class SwitchPolicy {
   Status CheckTag() const;
 
   // An error while an automatic switch fails. A manual one has told its caller, and is not retried.
-  Status CheckSwitches() const { return is_automatic_ ? switcher_.GetLastOutcome() : OkStatus(); }
+  // A postponed switch is no error, because any job can cause one, and new jobs do not wait for it.
+  Status CheckSwitches() const;
 
   bool NeedsUpdate() const;
   // Resolves the tag and, in automatic mode, switches. Blocks. NeedsUpdate stays true on failure.

@@ -26,6 +26,12 @@ bool IsProcOfOwnNamespace() {
   return GetProcessStatusField(status, "NSpid") == std::to_string(getpid());
 }
 
+bool IsInInitialPidNamespace() {
+  struct stat attributes = {};
+  return stat("/proc/self/ns/pid", &attributes) != 0 ||
+         attributes.st_ino == kInitialPidNamespaceInode;
+}
+
 bool IsVisible(const std::string& path) {
   // The first attempt fails with ESRCH if the process exits during it.
   for (int attempt = 0; attempt < 2; ++attempt) {
@@ -55,13 +61,16 @@ bool IsAnonymousRequest(const fuse_in_header& header) {
          (!kSeesOtherUsers && header.uid != GetMountOwner().user_id);
 }
 
+bool MayHaveAnonymousCallers(bool allows_other_users) {
+  const uid_t user_id = GetMountOwner().user_id + (allows_other_users ? 1 : 0);
+  return !IsInInitialPidNamespace() || IsAnonymousRequest({.uid = user_id, .pid = 1});
+}
+
 void WarnAboutAnonymousCallers() {
-  struct stat attributes = {};
-  if (stat("/proc/self/ns/pid", &attributes) != 0 || attributes.st_ino == kInitialPidNamespaceInode)
-    return;
+  if (IsInInitialPidNamespace()) return;
   LogWarning(
-      "this mount does not run in the host's PID namespace; during a switch, a system call from {} "
-      "may resolve its path in two revisions, unless its job uses `zenith run`",
+      "this mount does not run in the host's PID namespace; a system call from {} gets EIO for a "
+      "symlink of the live tree, unless its job uses `zenith run`",
       IsProcOfOwnNamespace() ? "outside the mount's PID namespace"
                              : "any process (/proc belongs to another PID namespace)");
 }
@@ -126,8 +135,8 @@ SchedulerState ReadSchedulerState(ThreadId thread_id) {
   const StatusOr<std::string> status = ReadThreadFile(thread_id, "status");
   if (!status.ok()) return {};
   const std::string_view state = GetProcessStatusField(*status, "State");
-  if (state.empty()) return {kExited};
-  if (GetProcessStatusField(*status, "VmSize").empty()) return {kSleeping};  // A kernel thread.
+  if (state.empty() || GetProcessStatusField(*status, "VmSize").empty()) return {kExited};
+  if (state[0] == 'T' || state[0] == 't') return {kStopped};
   if (state[0] == 'R') return {};
   return {state[0] == 'D' ? kUninterruptible : kSleeping,
           ParseUint64(GetProcessStatusField(*status, "voluntary_ctxt_switches")).value_or(0)};
@@ -150,7 +159,8 @@ Duration ReadCpuTime(ThreadId thread_id) {
 bool IsAsleepOrPastCpuTime(ThreadId thread_id, Duration cpu_time) {
   using enum SchedulerState::Activity;
   const SchedulerState::Activity activity = ReadSchedulerState(thread_id).activity;
-  return activity == kSleeping || activity == kExited || ReadCpuTime(thread_id) > cpu_time;
+  return (activity != kRunnable && activity != kUninterruptible) ||
+         ReadCpuTime(thread_id) > cpu_time;
 }
 
 }  // namespace zenith

@@ -19,6 +19,9 @@ using ThreadId = uint32_t;
 // is outside this PID namespace, /proc belongs to another one, or it is mounted with hidepid.
 bool IsAnonymousRequest(const fuse_in_header& header);
 
+// Returns true if IsAnonymousRequest can hold for a request to this mount.
+bool MayHaveAnonymousCallers(bool allows_other_users);
+
 // Logs a warning if this process is not in the initial PID namespace.
 void WarnAboutAnonymousCallers();
 
@@ -42,7 +45,12 @@ StatusOr<std::string> ReadThreadFile(ThreadId thread_id, std::string_view name);
 StatusOr<std::vector<ThreadId>> ListThreads();
 
 struct SchedulerState {
-  enum class Activity { kRunnable, kUninterruptible, kSleeping, kExited };
+  // kExited includes zombies and kernel threads.
+  enum class Activity { kRunnable, kUninterruptible, kSleeping, kStopped, kExited };
+
+  bool is_asleep() const {
+    return activity == Activity::kSleeping || activity == Activity::kUninterruptible;
+  }
 
   Activity activity = Activity::kRunnable;  // Also if the state cannot be read.
   uint64_t sleep_count = 0;
@@ -54,7 +62,8 @@ SchedulerState ReadSchedulerState(ThreadId thread_id);
 // Returns 0 if the time cannot be read.
 Duration ReadCpuTime(ThreadId thread_id);
 
-// True if the thread is in an interruptible sleep, has exited, or has used more than `cpu_time`.
+// True if the thread is in an interruptible sleep, is stopped, has exited, or has used more than
+// `cpu_time`.
 bool IsAsleepOrPastCpuTime(ThreadId thread_id, Duration cpu_time);
 
 }  // namespace zenith

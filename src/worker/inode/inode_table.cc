@@ -400,6 +400,12 @@ void InodeTable::SuspendCaching() {
   is_caching_suspended_ = true;
 }
 
+bool InodeTable::HasUnlistedPathNode() {
+  const MutexLock lock(mutex_);
+  has_unlisted_path_node_ |= graph_.TakeFreedPathNodeFlag();
+  return has_unlisted_path_node_;
+}
+
 bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> invalidated_ids,
                               std::span<const NodeId> changed_directory_ids) {
   const MutexLock lock(mutex_);

@@ -153,6 +153,8 @@ class InodeTable {
   KnownChild GetKnownChild(NodeId id) const;
   // From here on, no reply about the live tree may be cached.
   void SuspendCaching();
+  // Returns what CommitSwitch would return now.
+  bool HasUnlistedPathNode();
   // Makes `next` the live revision. The kernel must have dropped the dentries of
   // `invalidated_ids`, and the attributes and listings of `changed_directory_ids`. Returns true
   // if, since the last switch, a walk may have passed a directory or link that ListChildren missed.

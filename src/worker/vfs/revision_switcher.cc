@@ -48,16 +48,13 @@ Status RevisionSwitcher::RunSwitch(const Revision& live, const Revision& next,
   // This plan only fetches the catalogs, so that caching is not suspended for a network round trip.
   ZENITH_RETURN_IF_ERROR(PlanSwitch(context_, next, vfs_tuning::kMaxCatalogFetchThreads).status());
   if (hooks.on_fetched) ZENITH_RETURN_IF_ERROR(hooks.on_fetched());
-  walks_.BeginSwitch(next);
+  ZENITH_RETURN_IF_ERROR(walks_.BeginSwitch(next, hooks.on_waiting));
   context_.table().SuspendCaching();
   ZENITH_ASSIGN_OR_RETURN(const SwitchPlan plan, PlanSwitch(context_, next, /*max_threads=*/1));
-  walks_.WaitForReplies(plan.changed_directory_ids);
+  ZENITH_RETURN_IF_ERROR(walks_.WaitForReplies(plan.changed_directory_ids, hooks.on_waiting));
   ZENITH_RETURN_IF_ERROR(ApplySwitchPlan(context_, plan));
   if (hooks.on_invalidated) ZENITH_RETURN_IF_ERROR(hooks.on_invalidated());
-  walks_.CommitSwitch(plan.changed_links, [&] {
-    return context_.table().CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids) ||
-           plan.affects_walks;
-  });
+  ZENITH_RETURN_IF_ERROR(walks_.CommitSwitch(next, plan, hooks.on_waiting));
 
   const double seconds = ToSeconds(GetMonotonicTime() - start_time);
   GetLatencyHistogram("zenith_mount_switch_seconds", "Duration of the switches of the live tree.")

@@ -6,10 +6,11 @@
 
 namespace zenith {
 
-// Either may be empty. An error ends the switch, which for kCancelled is not recorded as a failure.
+// Each may be empty. An error ends the switch, which for kCancelled is not recorded as a failure.
 struct SwitchHooks {
   std::function<Status()> on_fetched;      // Runs before the first phase.
   std::function<Status()> on_invalidated;  // Runs between the two phases.
+  std::function<void()> on_waiting;        // Runs repeatedly while the switch waits for a thread.
 };
 
 // Moves the live tree to a newer revision, atomically for every path walk, listing and open file.
@@ -23,7 +24,8 @@ class RevisionSwitcher {
       : context_(*context), walks_(*walks), device_number_(device_number) {}
 
   // Does nothing unless `next` is newer than the live revision. Waits for lookups and listings in
-  // progress, so it must not be called while answering one.
+  // progress, so it must not be called while answering one. Returns kAborted if a thread that may
+  // be in a path walk postpones the switch.
   Status SwitchTo(const Revision& next, const SwitchHooks& hooks = {});
 
   // Runs `function` while no switch is running and no node ID is reused.

@@ -58,19 +58,13 @@ StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeVi
     const bool is_stale = child.is_cached && is_replaced;
     if (is_stale) plan.invalidated_ids.push_back(child.id);
     plan.invalidates_negatives |= is_stale && child.kind == NodeKind::kNegative;
-    if (ends_walks || (!is_stale && child.kind != NodeKind::kDirectory)) continue;
+    if (child.kind != NodeKind::kDirectory) continue;
     StatusOr<EntryPtr> old_entry = directory.old_entry;
     if (old_entry.ok()) old_entry = old_tree.FindChild(directory.path, *old_entry, child.name);
-    if (child.kind == NodeKind::kDirectory) {
-      if (old_entry.ok()) old_entry = KeepDirectory(*old_entry);
-      // A removed directory is visited too: it may still be a working directory.
-      if (!old_entry.ok() || !AreEqual(*old_entry, KeepDirectory(new_entry))) {
-        changes.subdirectories.push_back({child.id, path, old_entry, KeepDirectory(new_entry)});
-      }
-    } else if (old_entry.ok() && *old_entry != nullptr &&
-               IsLinkRedirected(**old_entry, new_entry)) {
-      plan.changed_links.push_back({path, (*old_entry)->symlink_target});
-    }
+    if (old_entry.ok()) old_entry = KeepDirectory(*old_entry);
+    // A removed directory is visited too: it may still be a working directory.
+    if (!old_entry.ok() || !AreEqual(*old_entry, KeepDirectory(new_entry)))
+      changes.subdirectories.push_back({child.id, path, old_entry, KeepDirectory(new_entry)});
   }
   return changes;
 }
@@ -78,7 +72,6 @@ StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeVi
 void AddDirectory(NodeId id, SwitchPlan part, SwitchPlan& plan) {
   plan.changed_directory_ids.push_back(id);
   std::ranges::copy(part.invalidated_ids, std::back_inserter(plan.invalidated_ids));
-  std::ranges::move(part.changed_links, std::back_inserter(plan.changed_links));
   plan.invalidates_negatives |= part.invalidates_negatives;
   plan.affects_walks |= part.affects_walks;
 }

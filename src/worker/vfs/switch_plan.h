@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "worker/vfs/mount_context.h"
-#include "worker/vfs/walk/link_order.h"
 
 namespace zenith {
 
@@ -12,7 +11,6 @@ struct SwitchPlan {
   // Both hold parents before their children.
   std::vector<NodeId> invalidated_ids;
   std::vector<NodeId> changed_directory_ids;
-  std::vector<ChangedLink> changed_links;
   bool invalidates_negatives = false;
   // A link or directory that a running walk may have passed is replaced or changes its permissions.
   bool affects_walks = false;

@@ -15,30 +15,24 @@ using namespace std::chrono_literals;
 
 // Each thread waits for one catalog of the next revision at a time.
 inline constexpr int kMaxCatalogFetchThreads = 16;
-// The kernel restarts a walk only once, so a switch waits for the walks that the previous switch
-// restarted. After this time it proceeds, and such a walk may fail with ESTALE.
-inline constexpr Duration kRestartedWalkTimeout = 60s;
+// A switch that has waited this long for other threads fails, and is retried.
+inline constexpr Duration kSwitchWaitTimeout = 30s;
 // The resolution of a switch's waits for other threads, during which caching may be suspended.
 inline constexpr Duration kSwitchPollInterval = 1ms;
 // A lookup compares its entry with this many past revisions. In older ones, it counts as changed.
 inline constexpr uint32_t kMaxComparedRevisionCount = 16;
-// WalkMonitor doubles its interval from the first to the second value. Most threads are found idle
-// by the first sample, and each sample reads /proc for every remaining thread.
+// WalkMonitor's interval grows with the time since the switch. Most threads are found idle by the
+// first sample, and each sample reads /proc for every remaining thread.
 inline constexpr Duration kMinSampleInterval = 5ms;
-inline constexpr Duration kMaxSampleInterval = 50ms;
+inline constexpr Duration kMaxSampleInterval = 5s;
 // Requests cost CPU time, so each of a walk's first replies restarts the measurement of that time.
 // Without this limit, a thread that sends requests in a loop would never be seen to leave its walk.
 inline constexpr uint32_t kMaxUnmeasuredReplyCount = 256;
-// Unrelated jobs may never stop sending requests, so these bound one stage of the LinkGate. In each
-// round, every walk that waits for a reply gets it.
-inline constexpr int kMaxGateRoundCount = 32;
-inline constexpr Duration kMaxGateStageTime = 10s;
-// How long a switch waits at the DirectoryGate while it is open, and then while it holds requests.
+// How long the DirectoryGate holds requests before it opens again without a switch.
 inline constexpr Duration kDirectoryGateTimeout = 2s;
 // A changed directory with more names is assumed to have gained a subdirectory.
 inline constexpr uint64_t kMaxComparedNameCount = 256;
-// How long ReplyBarrier lets threads store their replies: at most, and if it cannot observe them.
-inline constexpr Duration kStoreTimeout = 10s;
+// How long ReplyBarrier lets threads store their replies if it cannot observe them.
 inline constexpr Duration kAnonymousStoreTime = 200ms;
 
 // Open files.

@@ -2,56 +2,78 @@
 
 #include <unistd.h>
 
-#include "worker/vfs/tuning.h"
 #include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
-namespace {
-
-// Nearly all of that many threads have exited.
-constexpr size_t kMaxThreadCount = 16384;
-
-}  // namespace
 
 bool DirectoryGate::TryPass(ThreadId thread_id, const std::string& path,
                             absl::FunctionRef<bool()> try_send_reply) {
   if (has_waiting_writer_) return false;
   const ReaderLock reply_lock(reply_mutex_);
-  const bool is_held = is_closed_ && is_guarded_(path);
   {
     const MutexLock lock(mutex_);
-    if (is_held) {
-      last_paths_by_thread_.erase(thread_id);
-      return false;
-    }
-    if (last_paths_by_thread_.size() >= kMaxThreadCount) last_paths_by_thread_.clear();
-    last_paths_by_thread_[thread_id] = path;
+    passes_.erase(thread_id);
   }
-  return try_send_reply();
+  const bool is_guarded = is_guarded_(path);
+  if ((is_closed_ && is_guarded) || !try_send_reply()) return false;
+  if (is_guarded) AddPassedThreads({&thread_id, 1});
+  return true;
+}
+
+void DirectoryGate::AddPassedThreads(std::span<const ThreadId> thread_ids) {
+  const MutexLock lock(mutex_);
+  for (const ThreadId thread_id : thread_ids) passes_[thread_id] = {generation_};
 }
 
 void DirectoryGate::SetClosed(bool is_closed) {
   has_waiting_writer_ = true;
-  const WriterLock lock(reply_mutex_);
+  const WriterLock reply_lock(reply_mutex_);
   has_waiting_writer_ = false;
   is_closed_ = is_closed;
+  const MutexLock lock(mutex_);
+  ++generation_;
 }
 
-bool DirectoryGate::WaitForPassedThreads(MonotonicTime deadline) {
+// A thread has taken its step if it has used enough CPU time, or if one interruptible sleep spans
+// an instant at which it had no LOOKUP pending. An uninterruptible sleep may be a wait for the
+// lookup of another thread, so it counts only in a sample in which no thread blocks the switch.
+std::optional<ThreadId> DirectoryGate::FindBlockingThread() {
+  using enum SchedulerState::Activity;
+  std::vector<ThreadSample> samples;
   MutexLock lock(mutex_);
-  const auto paths_by_thread = std::exchange(last_paths_by_thread_, {});
-  lock.unlock();
-  std::vector<std::pair<ThreadId, Duration>> cpu_deadlines;
-  for (const auto& [thread_id, path] : paths_by_thread) {
-    if (thread_id != static_cast<ThreadId>(gettid()) && !HasExited(thread_id) && is_guarded_(path))
-      cpu_deadlines.emplace_back(thread_id, ReadCpuTime(thread_id) + WalkTracker::kMaxWalkCpuTime);
+  passes_.erase(gettid());
+  for (const auto& [thread_id, pass] : passes_) {
+    if (pass.generation < generation_) samples.push_back({thread_id});
   }
-  const auto have_advanced = [&] {
-    std::erase_if(cpu_deadlines,
-                  [](const auto& item) { return IsAsleepOrPastCpuTime(item.first, item.second); });
-    return cpu_deadlines.empty();
-  };
-  return PollUntil(have_advanced, deadline - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
+  lock.unlock();
+  for (ThreadSample& sample : samples) {
+    sample.state = ReadSchedulerState(sample.thread_id);
+    if (sample.state.activity == kRunnable) sample.cpu_time = ReadCpuTime(sample.thread_id);
+  }
+  const std::optional<absl::flat_hash_set<ThreadId>> sender_ids = list_lookup_senders_();
+  for (ThreadSample& sample : samples) ConfirmSleep(sender_ids, sample);
+
+  std::optional<ThreadId> blocking_id;
+  lock.lock();
+  for (const ThreadSample& sample : samples) {
+    const auto found = passes_.find(sample.thread_id);
+    if (found == passes_.end() || found->second.generation == generation_) continue;
+    std::optional<Duration>& cpu_deadline = found->second.cpu_deadline;
+    if (!cpu_deadline && sample.cpu_time > Duration(0))
+      cpu_deadline = sample.cpu_time + WalkTracker::kMaxWalkCpuTime;
+    if (sample.state.activity == kRunnable && (!cpu_deadline || sample.cpu_time <= *cpu_deadline)) {
+      blocking_id = std::min(blocking_id.value_or(sample.thread_id), sample.thread_id);
+    } else if (sample.state.activity != kUninterruptible) {
+      passes_.erase(found);
+    }
+  }
+  return blocking_id;
+}
+
+void DirectoryGate::Reset() {
+  SetClosed(false);
+  const MutexLock lock(mutex_);
+  passes_.clear();
 }
 
 }  // namespace zenith

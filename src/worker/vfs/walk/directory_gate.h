@@ -1,10 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <functional>
+#include <optional>
+#include <span>
 #include <string>
 
 #include "base/mutex.h"
@@ -20,26 +23,40 @@ class DirectoryGate {
  public:
   // Returns true if the running switch may add a subdirectory to the live directory `path`.
   using PathFilter = std::function<bool(const std::string& path)>;
+  // Returns the senders of the pending LOOKUP requests in such directories, or nullopt if unknown.
+  using LookupSenderLister = std::function<std::optional<absl::flat_hash_set<ThreadId>>()>;
 
-  explicit DirectoryGate(PathFilter is_guarded) : is_guarded_(std::move(is_guarded)) {}
+  DirectoryGate(PathFilter is_guarded, LookupSenderLister list_lookup_senders)
+      : is_guarded_(std::move(is_guarded)), list_lookup_senders_(std::move(list_lookup_senders)) {}
 
   // Returns false if the GETATTR of `path` by `thread_id` is held. Otherwise returns the result of
   // `try_send_reply`, which does not overlap SetClosed.
   bool TryPass(ThreadId thread_id, const std::string& path,
                absl::FunctionRef<bool()> try_send_reply);
+  // Records that `thread_ids` may have passed a guarded directory without a request.
+  void AddPassedThreads(std::span<const ThreadId> thread_ids);
 
   void SetClosed(bool is_closed);
-  // Waits until each thread whose last GETATTR was of a guarded directory has slept or left its
-  // walk. Returns false if `deadline` comes first.
-  bool WaitForPassedThreads(MonotonicTime deadline);
+  // Returns a thread that passed a guarded directory before the last SetClosed and may not have
+  // taken its next step, or nullopt. Call it repeatedly, from one thread.
+  std::optional<ThreadId> FindBlockingThread();
+  // Opens the gate and forgets all threads.
+  void Reset();
 
  private:
+  struct Pass {
+    uint64_t generation = 0;
+    std::optional<Duration> cpu_deadline;  // Set by the first sample.
+  };
+
   const PathFilter is_guarded_;
+  const LookupSenderLister list_lookup_senders_;
   std::atomic<bool> has_waiting_writer_ = false;  // Overlapping readers would starve it.
   SharedMutex reply_mutex_;
   bool is_closed_ ABSL_GUARDED_BY(reply_mutex_) = false;
   Mutex mutex_;
-  absl::flat_hash_map<ThreadId, std::string> last_paths_by_thread_ ABSL_GUARDED_BY(mutex_);
+  uint64_t generation_ ABSL_GUARDED_BY(mutex_) = 0;  // Counts the calls of SetClosed.
+  absl::flat_hash_map<ThreadId, Pass> passes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

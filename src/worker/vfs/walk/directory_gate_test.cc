@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <future>
 #include <thread>
 
+#include "base/testing/wait_until.h"
 #include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
@@ -16,7 +18,9 @@ class DirectoryGateTest : public testing::Test {
     return gate_.TryPass(thread_id, path, [] { return true; });
   }
 
-  DirectoryGate gate_{[](const std::string& path) { return path == "guarded"; }};
+  absl::flat_hash_set<ThreadId> sender_ids_;
+  DirectoryGate gate_{[](const std::string& path) { return path == "guarded"; },
+                      [this] { return sender_ids_; }};
 };
 
 TEST_F(DirectoryGateTest, HoldsOnlyGuardedDirectoriesAndOnlyWhileClosed) {
@@ -39,12 +43,36 @@ TEST_F(DirectoryGateTest, WaitsForRunnableThreadThatPassedGuardedDirectory) {
   });
   while (thread_id == 0) std::this_thread::yield();
   TryPass(thread_id, "other");
-  EXPECT_TRUE(gate_.WaitForPassedThreads(GetMonotonicTime()));
-  TryPass(thread_id, "guarded");
-  const Duration cpu_time = ReadCpuTime(thread_id);
-  EXPECT_TRUE(gate_.WaitForPassedThreads(GetMonotonicTime() + std::chrono::minutes(1)));
-  EXPECT_GT(ReadCpuTime(thread_id) - cpu_time, WalkTracker::kMaxWalkCpuTime);
+  gate_.SetClosed(false);
+  EXPECT_EQ(gate_.FindBlockingThread(), std::nullopt);
+  for (const bool has_sent_request : {true, false}) {
+    if (has_sent_request) {
+      TryPass(thread_id, "guarded");
+    } else {
+      gate_.AddPassedThreads(std::vector{thread_id.load()});
+    }
+    gate_.SetClosed(false);
+    const Duration cpu_time = ReadCpuTime(thread_id);
+    EXPECT_EQ(gate_.FindBlockingThread(), thread_id.load());
+    EXPECT_TRUE(WaitUntil([&] { return !gate_.FindBlockingThread(); }));
+    EXPECT_GT(ReadCpuTime(thread_id) - cpu_time, WalkTracker::kMaxWalkCpuTime);
+  }
   is_stopped = true;
+}
+
+TEST_F(DirectoryGateTest, WaitsForSleepingThreadUntilItsLookupIsAnswered) {
+  if (IsAnonymousRequest({.uid = geteuid(), .pid = 1}))
+    GTEST_SKIP() << "/proc belongs to another PID namespace";
+  const auto thread_id = static_cast<ThreadId>(gettid());
+  TryPass(thread_id, "guarded");
+  gate_.SetClosed(true);
+  sender_ids_ = {thread_id};
+  std::async(std::launch::async, [&] {
+    EXPECT_TRUE(WaitUntil([&] { return ReadSchedulerState(thread_id).is_asleep(); }));
+    EXPECT_EQ(gate_.FindBlockingThread(), thread_id);
+    sender_ids_.clear();
+    EXPECT_TRUE(WaitUntil([&] { return !gate_.FindBlockingThread(); }));
+  }).wait();
 }
 
 }  // namespace

@@ -42,8 +42,8 @@ void ReplyBarrier::ObserveRequest(const Request& request) {
   });
 }
 
-void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
-  if (!is_enabled_) return;
+Status ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids, ThreadWaiter wait) {
+  if (!is_enabled_) return OkStatus();
   const absl::flat_hash_set<uint64_t> ids(directory_ids.begin(), directory_ids.end());
   std::vector<fuse_in_header> headers;
   uint64_t max_unique = 0;
@@ -63,12 +63,13 @@ void ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids) {
   };
   // Each request has a timeout of its own.
   PollUntil(are_answered, Duration::max(), vfs_tuning::kSwitchPollInterval);
-  const MonotonicTime deadline = GetMonotonicTime() + vfs_tuning::kStoreTimeout;
-  for (const fuse_in_header& header : headers) WaitUntilStored(header, deadline);
+  for (const fuse_in_header& header : headers)
+    ZENITH_RETURN_IF_ERROR(WaitUntilStored(header, wait));
+  return OkStatus();
 }
 
 // The reply has woken the thread, which stores it before it next sleeps or sends a request.
-void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime deadline) {
+Status ReplyBarrier::WaitUntilStored(const fuse_in_header& header, ThreadWaiter wait) {
   const ThreadId thread_id = GetSenderId(header);
   const auto find_request = [&] {
     mutex_.AssumeHeld();
@@ -85,10 +86,12 @@ void ReplyBarrier::WaitUntilStored(const fuse_in_header& header, MonotonicTime d
       const MutexLock lock(mutex_);
       return find_request() == last_requests_.end();
     };
-    PollUntil(is_stored, deadline - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
+    ZENITH_RETURN_IF_ERROR(
+        wait([&] { return is_stored() ? std::nullopt : std::optional(thread_id); }));
   }
   const MutexLock lock(mutex_);
   if (const auto found = find_request(); found != last_requests_.end()) last_requests_.erase(found);
+  return OkStatus();
 }
 
 }  // namespace zenith

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
+#include <optional>
 #include <span>
 
 #include "base/mutex.h"
@@ -11,6 +13,11 @@
 #include "worker/inode/node_storage.h"
 
 namespace zenith {
+
+// Returns a thread for which a switch has to wait, or nullopt.
+using BlockingThreadFinder = absl::FunctionRef<std::optional<ThreadId>()>;
+// Polls its argument until that returns nullopt. An error ends the switch.
+using ThreadWaiter = absl::FunctionRef<Status(BlockingThreadFinder)>;
 
 // Does the job of InvalidationBatch::AddBarrier on a kernel that ignores it, by observing the
 // threads that have sent requests. Does nothing on other kernels. Thread-safe.
@@ -24,11 +31,11 @@ class ReplyBarrier {
 
   // Returns once the kernel has stored the replies to all earlier lookups and listings in
   // `directory_ids`.
-  void WaitForReplies(std::span<const NodeId> directory_ids);
+  Status WaitForReplies(std::span<const NodeId> directory_ids, ThreadWaiter wait);
 
  private:
   // `header` must have been answered.
-  void WaitUntilStored(const fuse_in_header& header, MonotonicTime deadline);
+  Status WaitUntilStored(const fuse_in_header& header, ThreadWaiter wait);
 
   const bool is_enabled_;
   const PendingRequestLister list_pending_requests_;

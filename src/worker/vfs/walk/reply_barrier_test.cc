@@ -24,6 +24,10 @@ fuse_in_header MakeHeader(uint32_t opcode, NodeId node_id) {
           .pid = static_cast<ThreadId>(gettid())};
 }
 
+Status WaitForThreads(BlockingThreadFinder find_thread) {
+  return WaitUntil([&] { return !find_thread(); }) ? OkStatus() : AbortedError("timeout");
+}
+
 // Returns how often the barrier lists the requests if `header` is pending in the first 3 listings.
 // Its sender, the calling thread, sleeps meanwhile.
 int CountListings(const std::string& kernel_release, const fuse_in_header& header) {
@@ -32,7 +36,9 @@ int CountListings(const std::string& kernel_release, const fuse_in_header& heade
       [&] { return std::vector<fuse_in_header>(++listing_count <= 3 ? 1 : 0, header); },
       kernel_release);
   barrier.ObserveRequest(Request(GetStructureBytes(header)));
-  std::async(std::launch::async, [&] { barrier.WaitForReplies(kDirectoryIds); }).wait();
+  std::async(std::launch::async, [&] {
+    EXPECT_OK(barrier.WaitForReplies(kDirectoryIds, WaitForThreads));
+  }).wait();
   return listing_count;
 }
 
@@ -47,6 +53,18 @@ TEST(ReplyBarrierTest, IgnoresOtherRequestsAndOtherKernels) {
   EXPECT_EQ(CountListings("6.1.0", MakeHeader(FUSE_LOOKUP, kDirectoryId)), 0);
 }
 
+TEST(ReplyBarrierTest, TimeoutFailsEachAttemptUntilTheReplyIsStored) {
+  const fuse_in_header header = MakeHeader(FUSE_LOOKUP, kDirectoryId);
+  if (IsAnonymousRequest(header)) GTEST_SKIP() << "/proc belongs to another PID namespace";
+  ReplyBarrier barrier([] { return std::vector<fuse_in_header>(); }, kAffectedRelease);
+  barrier.ObserveRequest(Request(GetStructureBytes(header)));
+  const auto fail_wait = [](BlockingThreadFinder) { return AbortedError("timeout"); };
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(barrier.WaitForReplies(kDirectoryIds, fail_wait),
+                HasError(StatusCode::kAborted, "timeout"));
+  }
+}
+
 TEST(ReplyBarrierTest, WaitsUntilTheRunnableSenderHasHadCpuTimeToStoreTheReply) {
   const fuse_in_header header = MakeHeader(FUSE_READDIRPLUS, kDirectoryId);
   if (IsAnonymousRequest(header)) GTEST_SKIP() << "/proc belongs to another PID namespace";
@@ -59,7 +77,7 @@ TEST(ReplyBarrierTest, WaitsUntilTheRunnableSenderHasHadCpuTimeToStoreTheReply) 
   std::thread switcher([&] {
     EXPECT_TRUE(WaitUntil([&] { return is_sender_running.load(); }));
     start_cpu_time = ReadCpuTime(header.pid);
-    barrier.WaitForReplies(kDirectoryIds);
+    EXPECT_OK(barrier.WaitForReplies(kDirectoryIds, WaitForThreads));
     end_cpu_time = ReadCpuTime(header.pid);
     has_returned = true;
   });

@@ -37,6 +37,7 @@ constexpr auto kSystemCalls = std::to_array<SystemCall>({
     {SYS_fgetxattr, 231, kDescriptor},
     {SYS_inotify_add_watch, 292, kWatch},
     {SYS_fanotify_mark, 339, kWatch},
+    {SYS_mount, 21, kWatch},
     {SYS_statx, 383, kPath, 3},
     {SYS_newfstatat, 300, kPath, 4},
     {kGetxattratNumber, kGetxattratNumber, kPath, 3},
@@ -46,7 +47,9 @@ constexpr auto kSystemCalls = std::to_array<SystemCall>({
     {SYS_faccessat2, 439, kPath},  // Repeated even with an empty path.
     {SYS_readlinkat, 305, kPath},
     {SYS_chdir, 12, kPath},
+    {SYS_chroot, 61, kPath},
     {SYS_execve, 11, kPath},
+    {SYS_execveat, 358, kPath},
     {SYS_statfs, 268, kPath},
     {SYS_getxattr, 229, kPath},
     {SYS_lgetxattr, 230, kPath},
@@ -81,24 +84,28 @@ bool IsDescriptorOfInode(ThreadId thread_id, int32_t descriptor, uint64_t inode_
   return !text.ok() || ParseUint64(GetProcessStatusField(*text, "ino")) == inode_number;
 }
 
-// The kernel's filename_lookup repeats its walk after ESTALE, whichever system call it serves.
-// Returns false if the stack is unreadable, as without CAP_SYS_ADMIN.
-bool IsInPathWalk(ThreadId thread_id) {
-  return ReadThreadFile(thread_id, "stack").value_or("").find(" filename_lookup") !=
-         std::string::npos;
+// Refines `kind` with the thread's kernel stack, which is unreadable without CAP_SYS_ADMIN.
+SystemCallKind ApplyKernelStack(ThreadId thread_id, SystemCallKind kind) {
+  if (kind == kDescriptor || kind == kNotBlocked) return kind;
+  const std::string stack = ReadThreadFile(thread_id, "stack").value_or("");
+  // The open of a FIFO can wait indefinitely after its walk.
+  if (stack.find(" fifo_open") != stack.npos) return kDescriptor;
+  // filename_lookup repeats its walk after ESTALE, whichever system call it serves.
+  if (stack.find(" filename_lookup") != stack.npos) return kPath;
+  return kind == kWatch && stack.empty() ? kPath : kind;
 }
 
 }  // namespace
 
 SystemCallKind ReadSystemCallKind(ThreadId thread_id, uint64_t inode_number) {
   if (!HasBroker()) {
-    const SystemCallKind kind = ClassifySystemCall(
-        ReadThreadFile(thread_id, "syscall").value_or(""), thread_id, inode_number);
-    return (kind == kWatch || kind == kUnknown) && IsInPathWalk(thread_id) ? kPath : kind;
+    const StatusOr<std::string> text = ReadThreadFile(thread_id, "syscall");
+    if (!text.ok()) return kUnreadable;
+    return ApplyKernelStack(thread_id, ClassifySystemCall(*text, thread_id, inode_number));
   }
   const auto reply = CallBroker(
       {BrokerOperation::kReadSystemCallKind, fmt::format("{} {}", thread_id, inode_number)});
-  return reply.ok() ? static_cast<SystemCallKind>(reply->bytes[0]) : kUnknown;
+  return reply.ok() ? static_cast<SystemCallKind>(reply->bytes[0]) : kUnreadable;
 }
 
 SystemCallKind ClassifySystemCall(std::string_view text, ThreadId thread_id,
@@ -107,12 +114,12 @@ SystemCallKind ClassifySystemCall(std::string_view text, ThreadId thread_id,
   std::vector<uint64_t> fields;
   for (const std::string_view field : SplitText(text, ' '))
     fields.push_back(std::strtoull(std::string(field).c_str(), nullptr, /*base=*/0));
-  if (fields.size() < kFieldCount) return kUnknown;
+  if (fields.size() < kFieldCount) return kOther;
   const bool is_32_bit = fields[kStackPointerIndex] <= UINT32_MAX;
-  if (is_32_bit && !kRunsI386Programs) return kUnknown;
+  if (is_32_bit && !kRunsI386Programs) return kOther;
   const auto* call = std::ranges::find(kSystemCalls, static_cast<int64_t>(fields[0]),
                                        is_32_bit ? &SystemCall::i386_number : &SystemCall::number);
-  if (call == kSystemCalls.end()) return kUnknown;
+  if (call == kSystemCalls.end()) return kOther;
   const bool has_empty_path =
       call->flags_index != 0 && (fields[call->flags_index] & AT_EMPTY_PATH) != 0 &&
       IsDescriptorOfInode(thread_id, static_cast<int32_t>(fields[kDescriptorIndex]), inode_number);

@@ -12,11 +12,12 @@ namespace zenith {
 enum class SystemCallKind {
   kPath,        // Resolves a path, and does so again after ESTALE.
   kDescriptor,  // Uses an open file, and returns ESTALE to the program.
-  kUnknown,     // Another call, or this process may not trace the thread.
+  kOther,       // An unlisted call, or none.
   kNotBlocked,  // The kernel reports the call only once the thread has left its run queue.
-  // Resolves a path and then checks the permissions of the result. It returns an ESTALE of that
-  // check to the program. It counts as kPath while its kernel stack shows the walk.
+  // Has resolved a path and checks the permissions of the result. It returns an ESTALE of that
+  // check to the program. It counts as kPath unless its kernel stack shows that the walk has ended.
   kWatch,
+  kUnreadable,  // This process may not trace the thread.
 };
 
 // Classifies the call of `thread_id` that waits for the attributes of inode `inode_number`.

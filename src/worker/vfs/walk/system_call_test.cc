@@ -10,8 +10,8 @@ using enum SystemCallKind;
 
 TEST(SystemCallTest, ClassifiesThreadsOutsideSystemCalls) {
   EXPECT_EQ(ClassifySystemCall("running\n", 1, 1), kNotBlocked);
-  EXPECT_EQ(ClassifySystemCall("-1 0x7ffc00000000 0x401000\n", 1, 1), kUnknown);
-  EXPECT_EQ(ClassifySystemCall("", 1, 1), kUnknown);
+  EXPECT_EQ(ClassifySystemCall("-1 0x7ffc00000000 0x401000\n", 1, 1), kOther);
+  EXPECT_EQ(ClassifySystemCall("", 1, 1), kOther);
 }
 
 #ifdef __x86_64__

@@ -25,6 +25,8 @@ bool MayHaveAddedSubdirectory(const TreeReader& reader, const Entry* old_entry,
   return is_added || !status.ok();
 }
 
+MonotonicTime ComputeWaitDeadline() { return GetMonotonicTime() + vfs_tuning::kSwitchWaitTimeout; }
+
 }  // namespace
 
 TreeView WalkGuard::GetMemoryTree(const Revision& revision) const {
@@ -61,7 +63,6 @@ WalkGuard::EntryChanges WalkGuard::FindChanges(const Node& node, std::string_vie
       if (MayHaveAddedSubdirectory(context_.client().GetMemoryReader(), old, entry))
         mark_change(changes.attribute_sequence);
       if (old && entry ? HaveSameAttributesAndContent(*old, *entry) : old == entry) continue;
-      if (IsDirectory(old) != IsDirectory(entry)) mark_change(changes.existence_sequence);
     }
     mark_change(changes.attribute_sequence);
     if (!old_entry.ok() || !IsDirectory(old_entry->get()) || !IsDirectory(entry))
@@ -83,7 +84,8 @@ fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, cons
   LookupResult result = context_.table().AddLookup(parent, entry.name, kind, key, entry.is_file(),
                                                    ComputeLayoutDigest(entry));
   if (!entry.is_directory()) {
-    result.may_cache_entry &= changes.inode_sequence == 0;
+    result.may_cache_entry &= changes.inode_sequence == 0 &&
+                              (may_cache_links_ || !entry.is_symlink() || !parent.is_live());
   } else if (changes.attribute_sequence != 0 || tracker_.IsRestartDirectory(result.id)) {
     result.may_cache_attributes = false;
   }
@@ -100,30 +102,16 @@ void WalkGuard::RestartWalk(const Request& request) {
 }
 
 // Answers a request for a live directory that a switch has removed, given what is in its way now.
-// ESTALE makes the kernel repeat the path walk, which then meets that entry. An anonymous walk may
-// have come through a link that has moved since.
+// ESTALE makes the kernel repeat the path walk, which then meets that entry.
 void WalkGuard::SendRemovedDirectoryError(const Request& request, const EntryPtr& obstacle) {
   tracker_.RecordReply(request, WalkTracker::Reply::kIntermediate);
-  const bool is_absent = obstacle == nullptr && !IsAnonymousRequest(request.header());
-  context_.channel().SendError(request, is_absent ? ENOENT : ESTALE);
+  context_.channel().SendError(request, obstacle == nullptr ? ENOENT : ESTALE);
 }
 
 void WalkGuard::SendDirectoryAttributes(const Request& request, const Node& node,
                                         const Entry& directory, bool may_cache) {
   tracker_.RecordReply(request, WalkTracker::Reply::kIntermediate);
   context_.SendAttributes(request, node, directory, may_cache);
-}
-
-// Returns false if the LOOKUP of `link` in `parent` has to wait for the running switch.
-bool WalkGuard::PassLinkGate(const Request& request, const Node& parent, const Entry& link) {
-  if (!parent.is_live() || !IsAnonymousRequest(request.header())) return true;
-  const std::optional<Revision> next = gate_.GetNextRevision();
-  if (!next || *next == parent.revision) return true;
-  std::string path = JoinPath(parent.path, link.name);
-  // If `new_entry` is not in memory, assume that the link changes.
-  const StatusOr<EntryPtr> new_entry = GetMemoryTree(*next).FindEntry(path);
-  return (new_entry.ok() && !IsLinkRedirected(link, *new_entry)) ||
-         gate_.TryPass(request, {std::move(path), link.symlink_target});
 }
 
 // Returns true if a switch has overtaken `request`, and nothing would restart its walk.
@@ -142,8 +130,12 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
     }
     return true;
   }
-  if (entry != nullptr && entry->is_symlink() && !PassLinkGate(request, parent, *entry))
-    return false;
+  if (entry != nullptr && entry->is_symlink() && parent.is_live() &&
+      IsAnonymousRequest(request.header())) {
+    return absl::UnauthenticatedError(
+        "a symlink of the live tree is refused to a process that the mount cannot see in /proc; "
+        "run the mount in the host's PID namespace, or the program under `zenith run`");
+  }
   const std::string_view name = request.GetName();
   const NodeKey key = entry != nullptr ? ComputeChildKey(parent, *entry)
                                        : ComputeNegativeKey(JoinPath(parent.path, name));
@@ -179,7 +171,7 @@ StatusOr<bool> WalkGuard::TrySendRemovedAttributes(const Request& request, const
                                                    const RequestContext& call) {
   const SystemCallKind kind = node.is_live() && !IsAnonymousRequest(request.header())
                                   ? ReadSystemCallKind(request.header().pid, node.inode_number)
-                                  : SystemCallKind::kUnknown;
+                                  : SystemCallKind::kUnreadable;
   if (kind == SystemCallKind::kNotBlocked) return false;
   const std::optional<Revision> revision =
       kind == SystemCallKind::kDescriptor
@@ -202,9 +194,8 @@ StatusOr<bool> WalkGuard::TrySendDirectoryAttributes(const Request& request, con
                                                      const EntryPtr& directory,
                                                      const RequestContext& call) {
   const bool is_removed = !IsDirectory(directory.get());
-  const EntryChanges changes = is_removed
-                                   ? EntryChanges{node.sequence, node.sequence, node.sequence}
-                                   : FindChanges(node, node.path, directory.get());
+  const EntryChanges changes = is_removed ? EntryChanges{node.sequence, node.sequence}
+                                          : FindChanges(node, node.path, directory.get());
   if (tracker_.MayPrecede(request, changes.attribute_sequence)) {
     const SystemCallKind kind = ReadSystemCallKind(request.header().pid, node.inode_number);
     if (kind == SystemCallKind::kNotBlocked) return false;
@@ -214,9 +205,8 @@ StatusOr<bool> WalkGuard::TrySendDirectoryAttributes(const Request& request, con
       SendDirectoryAttributes(request, node, MakeDirectoryEntry(""), /*may_cache=*/false);
       return true;
     }
-    if (kind == SystemCallKind::kPath ||
-        (kind == SystemCallKind::kUnknown &&
-         tracker_.MayPrecede(request, changes.existence_sequence))) {
+    // An unidentified call is restarted too, although the kernel may return that ESTALE.
+    if (kind != SystemCallKind::kDescriptor && kind != SystemCallKind::kWatch) {
       RestartWalk(request);
       return true;
     }
@@ -230,11 +220,13 @@ StatusOr<bool> WalkGuard::TrySendDirectoryAttributes(const Request& request, con
     return true;
   };
   if (!node.is_live() || IsAnonymousRequest(request.header())) return try_send_reply();
-  return directory_gate_.TryPass(request.header().pid, node.path, try_send_reply);
+  return gate_.TryPass(request.header().pid, node.path, try_send_reply);
 }
 
 bool WalkGuard::MaySwitchAddSubdirectory(const std::string& path) const {
-  const std::optional<Revision> next = gate_.GetNextRevision();
+  MutexLock lock(mutex_);
+  const std::optional<Revision> next = next_revision_;
+  lock.unlock();
   if (!next) return false;
   const StatusOr<EntryPtr> old_entry =
       GetMemoryTree(context_.table().GetLiveRevision()).FindEntry(path);
@@ -244,52 +236,89 @@ bool WalkGuard::MaySwitchAddSubdirectory(const std::string& path) const {
                                   new_entry->get());
 }
 
-void WalkGuard::CloseDirectoryGate(MonotonicTime deadline) {
-  directory_gate_.SetClosed(true);
-  directory_gate_.WaitForPassedThreads(deadline);
-  // A thread that sleeps may be waiting for the LOOKUP of the subdirectory.
-  const auto are_lookups_answered = [this] {
-    const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
-    return requests && std::ranges::none_of(*requests, [this](const fuse_in_header& header) {
-             // The request may just have been answered, and its node freed.
-             if (header.opcode != FUSE_LOOKUP || IsAnonymousRequest(header) ||
-                 !context_.table().RetainNode(header.nodeid))
-               return false;
-             const Node parent = context_.table().GetNode(header.nodeid);
-             context_.table().ForgetLookups(parent.id, 1);
-             return parent.is_live() && MaySwitchAddSubdirectory(parent.path);
-           });
+std::optional<absl::flat_hash_set<ThreadId>> WalkGuard::ListGuardedLookupSenders() {
+  const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
+  if (!requests) return std::nullopt;
+  absl::flat_hash_set<ThreadId> sender_ids;
+  for (const fuse_in_header& header : *requests) {
+    // The request may just have been answered, and its node freed.
+    if (header.opcode != FUSE_LOOKUP || !context_.table().RetainNode(header.nodeid)) continue;
+    const Node parent = context_.table().GetNode(header.nodeid);
+    context_.table().ForgetLookups(parent.id, 1);
+    if (parent.is_live() && MaySwitchAddSubdirectory(parent.path)) sender_ids.insert(header.pid);
+  }
+  return sender_ids;
+}
+
+Status WalkGuard::WaitForThreads(MonotonicTime deadline, const std::function<void()>& on_waiting,
+                                 BlockingThreadFinder find_thread) const {
+  while (const std::optional<ThreadId> thread_id = find_thread()) {
+    if (is_cancelled_) return CancelledError("the mount daemon is stopping");
+    if (GetMonotonicTime() >= deadline) {
+      return AbortedError(
+          "the switch is postponed, because thread {} may be resolving a path and is blocked or "
+          "gets no CPU time; let that thread run, or end it",
+          *thread_id);
+    }
+    if (on_waiting) on_waiting();
+    std::this_thread::sleep_for(vfs_tuning::kSwitchPollInterval);
+  }
+  return OkStatus();
+}
+
+Status WalkGuard::BeginSwitch(const Revision& next, const std::function<void()>& on_waiting) {
+  // The kernel restarts a walk only once. Waiting for such walks here, and not only in
+  // CommitSwitch, shortens the time for which caching is suspended.
+  ZENITH_RETURN_IF_ERROR(WaitForThreads(ComputeWaitDeadline(), on_waiting,
+                                        [this] { return monitor_.FindRestartedThread(); }));
+  const MutexLock lock(mutex_);
+  next_revision_ = next;
+  return OkStatus();
+}
+
+Status WalkGuard::WaitForReplies(std::span<const NodeId> directory_ids,
+                                 const std::function<void()>& on_waiting) {
+  return barrier_.WaitForReplies(directory_ids, std::bind_front(&WalkGuard::WaitForThreads, this,
+                                                                ComputeWaitDeadline(), on_waiting));
+}
+
+Status WalkGuard::CommitSwitch(const Revision& next, const SwitchPlan& plan,
+                               const std::function<void()>& on_waiting) {
+  const MonotonicTime deadline = ComputeWaitDeadline();
+  InodeTable& table = context_.table();
+  const auto is_guarded = [&](NodeId id) {
+    return MaySwitchAddSubdirectory(table.GetNode(id).path);
   };
-  PollUntil(are_lookups_answered, deadline - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
-}
-
-void WalkGuard::BeginSwitch(const Revision& next) {
-  switch_deadline_ = GetMonotonicTime() + vfs_tuning::kRestartedWalkTimeout;
-  // Waiting here, rather than in CommitSwitch, shortens the time for which caching is suspended.
-  PollUntil([this] { return monitor_.SampleRestartedThreads(); },
-            vfs_tuning::kRestartedWalkTimeout / 2, vfs_tuning::kSwitchPollInterval);
-  gate_.BeginSwitch(next);
-}
-
-void WalkGuard::CommitSwitch(std::span<const ChangedLink> changed_links,
-                             absl::FunctionRef<bool()> commit) {
-  if (gate_.HasAnonymousCallers()) {
-    // No walk may be restarted while the gate is closed: it could wait for a held LOOKUP.
-    PollUntil([this] { return !HasOldWalks() && monitor_.SampleRestartedThreads(); },
-              switch_deadline_ - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
-    gate_.DrainWalks(changed_links);
+  if ((plan.affects_walks || table.HasUnlistedPathNode() || HasOldWalks()) &&
+      std::ranges::any_of(plan.changed_directory_ids, is_guarded)) {
+    // Until the plan was applied, any thread could pass a link and a directory without a request.
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<ThreadId> thread_ids, ListThreads());
+    gate_.AddPassedThreads(thread_ids);
   }
-  // Threads whose last GETATTR is old have nearly all left their walks, so hold nothing for them.
-  directory_gate_.WaitForPassedThreads(GetMonotonicTime() + vfs_tuning::kDirectoryGateTimeout);
+  const auto commit = [&] {
+    return table.CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids) ||
+           plan.affects_walks;
+  };
   while (true) {
-    CloseDirectoryGate(GetMonotonicTime() + vfs_tuning::kDirectoryGateTimeout);
-    const bool is_committed =
-        tracker_.TryCommitSwitch(/*force=*/GetMonotonicTime() >= switch_deadline_, commit);
-    directory_gate_.SetClosed(false);  // Also after a failure: it may hold a restarted walk.
-    if (is_committed) return;
-    PollUntil([this] { return monitor_.SampleRestartedThreads(); },
-              switch_deadline_ - GetMonotonicTime(), vfs_tuning::kSwitchPollInterval);
+    gate_.SetClosed(false);
+    ZENITH_RETURN_IF_ERROR(
+        WaitForThreads(deadline, on_waiting, [this] { return gate_.FindBlockingThread(); }));
+    ZENITH_RETURN_IF_ERROR(
+        WaitForThreads(deadline, on_waiting, [this] { return monitor_.FindRestartedThread(); }));
+    // Requests are held only for the threads that passed during those waits.
+    gate_.SetClosed(true);
+    if (PollUntil([this] { return !gate_.FindBlockingThread(); }, vfs_tuning::kDirectoryGateTimeout,
+                  vfs_tuning::kSwitchPollInterval) &&
+        tracker_.TryCommitSwitch(commit))
+      return OkStatus();
   }
+}
+
+void WalkGuard::EndSwitch() {
+  MutexLock lock(mutex_);
+  next_revision_.reset();
+  lock.unlock();
+  gate_.Reset();
 }
 
 }  // namespace zenith

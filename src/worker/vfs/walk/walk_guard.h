@@ -3,8 +3,8 @@
 #include <thread>
 
 #include "worker/vfs/mount_context.h"
+#include "worker/vfs/switch_plan.h"
 #include "worker/vfs/walk/directory_gate.h"
-#include "worker/vfs/walk/link_gate.h"
 #include "worker/vfs/walk/reply_barrier.h"
 #include "worker/vfs/walk/walk_monitor.h"
 
@@ -18,17 +18,16 @@ inline constexpr Duration kWalkRetryDelay = std::chrono::milliseconds(1);
 // A walk that may have begun before a switch gets ESTALE when it reaches anything that the switch
 // changed, and the kernel then resolves the whole path again. While such a walk may exist, the
 // changed entries stay out of the kernel's caches, so that it cannot pass them without a request.
-// Thread-safe.
+// A caller whose walks cannot be tracked (IsAnonymousRequest) may look up no symlink. Thread-safe.
 class WalkGuard {
  public:
-  // `mount_point` and `drain_time` are for the LinkGate.
-  WalkGuard(MountContext* context, std::string mount_point, Duration drain_time,
+  WalkGuard(MountContext* context, bool allows_other_users, bool may_have_anonymous_callers,
             const PendingRequestLister& list_pending_requests)
       : context_(*context),
         list_pending_requests_(list_pending_requests),
+        may_cache_links_(!may_have_anonymous_callers),
         tracker_(&context->table()),
-        monitor_(&tracker_, list_pending_requests),
-        gate_(std::move(mount_point), drain_time, list_pending_requests),
+        monitor_(&tracker_, list_pending_requests, allows_other_users),
         barrier_(list_pending_requests) {}
 
   // Destroy the returned thread before `list_pending_requests` becomes invalid.
@@ -41,7 +40,6 @@ class WalkGuard {
   // Call for every request before answering it. Idempotent.
   void ObserveRequest(const Request& request) {
     tracker_.ObserveRequest(request);
-    gate_.ObserveRequest(request);
     barrier_.ObserveRequest(request);
   }
 
@@ -61,17 +59,22 @@ class WalkGuard {
     return AddLookup(parent, entry, key, FindChildChanges(parent, entry.name, &entry));
   }
 
-  // The steps of a switch to `next`, in this order. All but EndSwitch block. Call EndSwitch also
-  // after a failure.
-  void BeginSwitch(const Revision& next);
+  // The steps of a switch to `next`, in this order. All but EndSwitch block, and fail with kAborted
+  // once they have waited kSwitchWaitTimeout for other threads. Call EndSwitch also after a
+  // failure. `on_waiting` may be empty. It runs repeatedly during those waits, while no request is
+  // held.
+  Status BeginSwitch(const Revision& next, const std::function<void()>& on_waiting);
   // Returns once the kernel has stored the replies to earlier lookups and listings in
-  // `directory_ids`, if InvalidationBatch::AddBarrier does not ensure that.
-  void WaitForReplies(std::span<const NodeId> directory_ids) {
-    barrier_.WaitForReplies(directory_ids);
-  }
-  // `commit` is as for WalkTracker::TryCommitSwitch.
-  void CommitSwitch(std::span<const ChangedLink> changed_links, absl::FunctionRef<bool()> commit);
-  void EndSwitch() { gate_.EndSwitch(); }
+  // `directory_ids`, if InvalidationBatch::AddBarrier does not ensure that. Needs no switch.
+  Status WaitForReplies(std::span<const NodeId> directory_ids,
+                        const std::function<void()>& on_waiting = {});
+  // Makes `next` the live revision. ApplySwitchPlan must have succeeded for `plan`.
+  Status CommitSwitch(const Revision& next, const SwitchPlan& plan,
+                      const std::function<void()>& on_waiting);
+  void EndSwitch();
+
+  // Makes the present and future waits of switches fail with kCancelled.
+  void CancelWaits() { is_cancelled_ = true; }
 
  private:
   // The sequence numbers of the last switches that changed an entry, or 0 if no running walk
@@ -80,7 +83,6 @@ class WalkGuard {
     uint32_t inode_sequence = 0;  // The name may have led to another inode, or to none.
     uint32_t attribute_sequence =
         0;  // That, or the directory got new attributes or a subdirectory.
-    uint32_t existence_sequence = 0;  // The directory is known to have been added or removed.
   };
 
   TreeView GetMemoryTree(const Revision& revision) const;
@@ -95,19 +97,23 @@ class WalkGuard {
                                bool may_cache);
   StatusOr<bool> TrySendRemovedAttributes(const Request& request, const Node& node,
                                           const EntryPtr& obstacle, const RequestContext& call);
-  bool PassLinkGate(const Request& request, const Node& parent, const Entry& link);
   bool IsUntrackedOldWalk(const Request& request, const Node& parent);
   bool MaySwitchAddSubdirectory(const std::string& path) const;
-  void CloseDirectoryGate(MonotonicTime deadline);
+  std::optional<absl::flat_hash_set<ThreadId>> ListGuardedLookupSenders();
+  Status WaitForThreads(MonotonicTime deadline, const std::function<void()>& on_waiting,
+                        BlockingThreadFinder find_thread) const;
 
   MountContext& context_;
   const PendingRequestLister list_pending_requests_;
+  const bool may_cache_links_;  // A cached link would be followed without a request.
   WalkTracker tracker_;
   WalkMonitor monitor_;
-  LinkGate gate_;
-  DirectoryGate directory_gate_{std::bind_front(&WalkGuard::MaySwitchAddSubdirectory, this)};
+  DirectoryGate gate_{std::bind_front(&WalkGuard::MaySwitchAddSubdirectory, this),
+                      std::bind_front(&WalkGuard::ListGuardedLookupSenders, this)};
   ReplyBarrier barrier_;
-  MonotonicTime switch_deadline_;  // Used by the switching thread only.
+  std::atomic<bool> is_cancelled_ = false;
+  mutable Mutex mutex_;
+  std::optional<Revision> next_revision_ ABSL_GUARDED_BY(mutex_);  // Of the running switch.
 };
 
 }  // namespace zenith

@@ -164,10 +164,28 @@ TEST_F(WalkGuardTest, StalledStatfsDoesNotEndAtAnAddedDirectory) {
 }
 
 TEST_F(WalkGuardTest, StalledWatchDoesNotEndAtAnAddedDirectory) {
-  const std::string result = CallOnAddedDirectory(AddWatch);
-  if (result == "success" && ReadProcessFile(getpid(), "stack").empty())
-    GTEST_SKIP() << "needs /proc/PID/stack";
-  EXPECT_EQ(result, "ENOENT");
+  EXPECT_EQ(CallOnAddedDirectory(AddWatch), "ENOENT");
+}
+
+TEST_F(WalkGuardTest, StalledUnlistedCallDoesNotEndAtAnAddedDirectory) {
+  // The mount is read-only, so mkdir only reports whether the name exists.
+  EXPECT_EQ(CallOnAddedDirectory([](const char* path) { return FormatResult(mkdir(path, 0)); }),
+            "EROFS");
+}
+
+TEST_F(WalkGuardTest, BlockedOpenOfFifoIsNoWalk) {
+  if (TryRunTestInPidNamespace()) return;
+  if (ReadProcessFile(getpid(), "stack").empty()) GTEST_SKIP() << "needs /proc/PID/stack";
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath("fifo");
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  Mount({{"current", "->blue"}, {"blue", "old"}});
+  const std::jthread reader(
+      [&] { const FileDescriptor fifo(open(path.c_str(), O_RDONLY | O_CLOEXEC)); });
+  EXPECT_EQ(ReadPath("current"), "old");
+  SwitchTo({{"current", "->green"}});
+  EXPECT_TRUE(WaitUntil([&] { return !MayHaveOldWalks(); }));
+  const FileDescriptor writer(open(path.c_str(), O_WRONLY | O_CLOEXEC));
 }
 
 TEST_F(WalkGuardTest, CallsOnDescriptorOfAddedDirectoryDoNotGetEstale) {
@@ -186,6 +204,7 @@ TEST_F(WalkGuardTest, ExtendedAttributeOfOpenAddedDirectoryDoesNotGetEstale) {
 }
 
 TEST_F(WalkGuardTest, WatchOfRemovedDirectoryDoesNotGetEstale) {
+  if (ReadProcessFile(getpid(), "stack").empty()) GTEST_SKIP() << "needs /proc/PID/stack";
   Mount(AddUnchangedDirectory({{"current", "->blue"}, {"blue/a/", ""}}));
   const FileDescriptor removed = OpenPath("blue/a");
   const auto add_watch = [&] {

@@ -3,65 +3,81 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include "base/process.h"
+#include "worker/privilege/credentials.h"
 #include "worker/vfs/tuning.h"
+#include "worker/vfs/walk/system_call.h"
 
 namespace zenith {
 
 void WalkMonitor::Run(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-walks");
-  Duration interval = vfs_tuning::kMinSampleInterval;
+  MonotonicTime listing_time = GetMonotonicTime();
   while (tracker_.WaitUntilActive(stop_token)) {
-    interval = std::min(2 * interval, vfs_tuning::kMaxSampleInterval);
     if (const std::optional<uint32_t> sequence = tracker_.BeginThreadListing()) {
       if (const StatusOr<std::vector<ThreadId>> thread_ids = ListThreads(); thread_ids.ok()) {
         tracker_.AddThreads(*sequence, *thread_ids);
-        interval = vfs_tuning::kMinSampleInterval;
+        listing_time = GetMonotonicTime();
       }
     }
     SampleThreads(tracker_.BeginSamples(/*only_restarted=*/false));
-    SleepUnlessStopped(interval, stop_token);
+    SleepUnlessStopped(vfs_tuning::kMinSampleInterval, stop_token);
+    const Duration interval =
+        std::min<Duration>((GetMonotonicTime() - listing_time) / 4, vfs_tuning::kMaxSampleInterval);
+    PollUntil([&] { return stop_token.stop_requested() || tracker_.BeginThreadListing(); },
+              interval);
   }
 }
 
-bool WalkMonitor::SampleRestartedThreads() {
-  std::vector<ThreadSample> samples = tracker_.BeginSamples(/*only_restarted=*/true);
-  if (samples.empty()) return true;
-  SampleThreads(std::move(samples));
-  return false;
+std::optional<ThreadId> WalkMonitor::FindRestartedThread() {
+  SampleThreads(tracker_.BeginSamples(/*only_restarted=*/true));
+  const std::vector<ThreadSample> samples = tracker_.BeginSamples(/*only_restarted=*/true);
+  return samples.empty() ? std::nullopt : std::optional(samples.front().thread_id);
 }
 
-// A thread that waits for a reply sleeps like an idle one. It is idle if one and the same sleep
-// spans an instant at which it had no request pending.
 void WalkMonitor::SampleThreads(std::vector<ThreadSample> samples) {
   using enum SchedulerState::Activity;
+  if (samples.empty()) return;
   for (ThreadSample& sample : samples) sample.state = ReadSchedulerState(sample.thread_id);
-
-  const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
-  absl::flat_hash_set<ThreadId> waiting_ids;
-  const uint64_t previous_unique = last_unique_;
-  bool has_slow_request = false;
-  for (const fuse_in_header& header : requests.value_or(std::vector<fuse_in_header>())) {
-    if (IsWalkRequest(header)) waiting_ids.insert(header.pid);
-    if (header.opcode == FUSE_READ || header.opcode == FUSE_IOCTL) continue;
-    has_slow_request |= header.unique <= previous_unique;
-    last_unique_ = std::max<uint64_t>(last_unique_, header.unique);
+  std::optional<absl::flat_hash_set<ThreadId>> sender_ids;
+  if (const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_()) {
+    sender_ids.emplace();
+    for (const fuse_in_header& header : *requests) {
+      if (IsWalkRequest(header)) sender_ids->insert(header.pid);
+    }
   }
-
   const auto own_id = static_cast<ThreadId>(gettid());
   for (ThreadSample& sample : samples) {
-    const SchedulerState::Activity activity = sample.state.activity;
-    if (activity == kExited) continue;
-    sample.time = GetMonotonicTime();
-    sample.may_wait_for_lock = has_slow_request;
-    if (sample.thread_id == own_id) {
-      sample.state = {kSleeping};
-    } else if (activity == kRunnable || !requests || waiting_ids.contains(sample.thread_id) ||
-               ReadSchedulerState(sample.thread_id) != sample.state) {
-      sample.state = {kRunnable};
-    }
-    if (sample.state.activity != kSleeping) sample.cpu_time = ReadCpuTime(sample.thread_id);
+    if (sample.thread_id == own_id) sample.state = {kStopped};
+    if (sample.state.is_asleep()) sample.sleep = ClassifySleep(sample);
+    ConfirmSleep(sender_ids, sample);
+    if (!sample.IsOutsideWalk()) sample.cpu_time = ReadCpuTime(sample.thread_id);
   }
   tracker_.ApplySamples(samples);
+}
+
+// A walk can leave the mount through a link, sleep in another file system, and return.
+ThreadSample::Sleep WalkMonitor::ClassifySleep(const ThreadSample& sample) const {
+  using enum ThreadSample::Sleep;
+  switch (ReadSystemCallKind(sample.thread_id, /*inode_number=*/0)) {
+    case SystemCallKind::kDescriptor:
+      return kOutsideWalk;
+    case SystemCallKind::kOther:  // It may have a path, and wait for the lock of a directory.
+      return sample.state.activity == SchedulerState::Activity::kSleeping ? kOutsideWalk : kInWalk;
+    case SystemCallKind::kUnreadable:
+      return MayUseMount(sample.thread_id) ? kUnknown : kOutsideWalk;
+    default:
+      return kInWalk;
+  }
+}
+
+// Process 1 runs no job, and some systems hide its system calls even from root.
+bool WalkMonitor::MayUseMount(ThreadId thread_id) const {
+  const std::string status = ReadThreadFile(thread_id, "status").value_or("");
+  const std::optional<uint64_t> user_id =
+      ParseUint64(SplitText(GetProcessStatusField(status, "Uid"), '\t')[0]);
+  return GetProcessStatusField(status, "Tgid") != "1" &&
+         (allows_other_users_ || !user_id || *user_id == GetMountOwner().user_id);
 }
 
 }  // namespace zenith

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <stop_token>
 
 #include "worker/fuse/request_journal.h"
@@ -12,21 +11,26 @@ namespace zenith {
 // to a WalkTracker. Thread-safe.
 class WalkMonitor {
  public:
-  WalkMonitor(WalkTracker* tracker, PendingRequestLister list_pending_requests)
-      : tracker_(*tracker), list_pending_requests_(std::move(list_pending_requests)) {}
+  WalkMonitor(WalkTracker* tracker, PendingRequestLister list_pending_requests,
+              bool allows_other_users)
+      : tracker_(*tracker),
+        list_pending_requests_(std::move(list_pending_requests)),
+        allows_other_users_(allows_other_users) {}
 
   // Samples the threads whenever the tracker is active, until a stop is requested. One at a time.
   void Run(const std::stop_token& stop_token);
 
-  // Samples each thread whose walk was restarted, and returns true if there was none.
-  bool SampleRestartedThreads();
+  // Samples each thread whose walk was restarted, and returns one that may still be in that walk.
+  std::optional<ThreadId> FindRestartedThread();
 
  private:
   void SampleThreads(std::vector<ThreadSample> samples);
+  ThreadSample::Sleep ClassifySleep(const ThreadSample& sample) const;
+  bool MayUseMount(ThreadId thread_id) const;
 
   WalkTracker& tracker_;
   const PendingRequestLister list_pending_requests_;
-  std::atomic<uint64_t> last_unique_ = 0;  // Of the newest request that an earlier sample listed.
+  const bool allows_other_users_;
 };
 
 }  // namespace zenith

@@ -27,6 +27,13 @@ bool UsesOpenFile(const fuse_in_header& header) {
 
 }  // namespace
 
+void ConfirmSleep(const std::optional<absl::flat_hash_set<ThreadId>>& sender_ids,
+                  ThreadSample& sample) {
+  if (sample.state.is_asleep() && (!sender_ids || sender_ids->contains(sample.thread_id) ||
+                                   ReadSchedulerState(sample.thread_id) != sample.state))
+    sample.state = {};
+}
+
 WalkTracker::WalkTracker(InodeTable* table)
     : table_(*table),
       sequence_(table->GetSequence()),
@@ -110,13 +117,10 @@ bool WalkTracker::IsRestartDirectory(NodeId directory_id) const {
   return restart_directory_ids_.contains(directory_id);
 }
 
-bool WalkTracker::TryCommitSwitch(bool force, absl::FunctionRef<bool()> commit) {
+bool WalkTracker::TryCommitSwitch(absl::FunctionRef<bool()> commit) {
   const MutexLock lock(mutex_);
-  for (auto& [thread_id, walk] : walks_) {
-    if (!walk.is_restarted) continue;
-    if (!force) return false;
-    EndWalk(thread_id, walk, walk.first_sequence);
-  }
+  if (std::ranges::any_of(walks_, [](const auto& item) { return item.second.is_restarted; }))
+    return false;
   restart_directory_ids_.clear();
   table_.SetVariable(kOldestSequenceVariable, uint64_t{oldest_sequence_} + 1);
   const bool was_active = is_active_.exchange(true);
@@ -181,16 +185,16 @@ void WalkTracker::EndWalk(ThreadId thread_id, Walk& walk, uint32_t sequence) {
 }
 
 void WalkTracker::ApplySample(const ThreadSample& sample, Walk& walk) {
-  using enum SchedulerState::Activity;
-  if (std::exchange(walk.last_state, sample.state) != sample.state)
-    walk.last_state_time = sample.time;
   if (!walk.first_sample && sample.cpu_time > Duration(0)) walk.first_sample = sample;
-  if (sample.state.activity == kSleeping || sample.state.activity == kExited ||
-      (sample.state.activity == kUninterruptible && !sample.may_wait_for_lock &&
-       sample.time - walk.last_state_time >= kMaxUninterruptibleTime)) {
+  if (sample.IsOutsideWalk()) {
     EndWalk(sample.thread_id, walk, sample.sequence);
   } else if (walk.first_sample && sample.cpu_time - walk.first_sample->cpu_time > kMaxWalkCpuTime) {
     EndWalk(sample.thread_id, walk, walk.first_sample->sequence);
+  } else if (walk.is_restarted && sample.state.activity == SchedulerState::Activity::kSleeping &&
+             sample.sleep == ThreadSample::Sleep::kUnknown) {
+    // An idle thread must not postpone every switch. Its walk keeps its age, so if it continues
+    // after another switch, it fails with ESTALE.
+    EndWalk(sample.thread_id, walk, walk.first_sequence);
   }
 }
 

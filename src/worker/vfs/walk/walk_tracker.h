@@ -24,14 +24,24 @@ inline bool IsWalkRequest(const fuse_in_header& header) {
 
 // One observation of a thread. WalkTracker sets the first three fields, and WalkMonitor the rest.
 struct ThreadSample {
+  enum class Sleep { kOutsideWalk, kInWalk, kUnknown };
+
+  bool IsOutsideWalk() const {
+    return state.activity != SchedulerState::Activity::kRunnable && sleep == Sleep::kOutsideWalk;
+  }
+
   ThreadId thread_id = 0;
   uint32_t sequence = 0;
   uint64_t generation = 0;
   SchedulerState state;  // kRunnable if the thread may be waiting for this mount.
-  MonotonicTime time;
+  Sleep sleep = Sleep::kOutsideWalk;
   Duration cpu_time{};
-  bool may_wait_for_lock = false;  // A slow request of any thread holds a lock in the kernel.
 };
+
+// A thread that waits for a reply sleeps like an idle one. Makes `sample` runnable unless one and
+// the same sleep spans the listing of `sender_ids`, and these lack the thread.
+void ConfirmSleep(const std::optional<absl::flat_hash_set<ThreadId>>& sender_ids,
+                  ThreadSample& sample);
 
 // Keeps, for each thread, the oldest switch sequence number in which its current path walk may have
 // begun, and whether that walk has used the one restart that the kernel allows. The kernel reports
@@ -44,8 +54,6 @@ class WalkTracker {
  public:
   // A thread that has used this much CPU time without a request has left the walk that it was in.
   static constexpr Duration kMaxWalkCpuTime = std::chrono::milliseconds(20);
-  // After one uninterruptible sleep of this length outside the mount, a thread counts as idle.
-  static constexpr Duration kMaxUninterruptibleTime = std::chrono::seconds(10);
 
   explicit WalkTracker(InodeTable* table);
 
@@ -72,9 +80,9 @@ class WalkTracker {
   bool IsRestartDirectory(NodeId directory_id) const;
 
   // Calls `commit`, which increments the table's sequence number and returns true if a running walk
-  // may have passed an entry that the switch changes. Unless `force` is set, returns false without
+  // may have passed an entry that the switch changes. Returns false without
   // calling it while a restarted walk is running.
-  bool TryCommitSwitch(bool force, absl::FunctionRef<bool()> commit);
+  bool TryCommitSwitch(absl::FunctionRef<bool()> commit);
 
   // The rest is for WalkMonitor.
   //
@@ -98,8 +106,6 @@ class WalkTracker {
     uint32_t reply_count = 0;
     uint64_t generation = 0;  // Changes when earlier samples become invalid.
     std::optional<ThreadSample> first_sample;
-    SchedulerState last_state;
-    MonotonicTime last_state_time;
   };
 
   // FindWalk returns null if the sender needs no tracking.

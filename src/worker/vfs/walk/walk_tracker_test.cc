@@ -9,6 +9,7 @@ namespace zenith {
 namespace {
 
 using Reply = WalkTracker::Reply;
+using Sleep = ThreadSample::Sleep;
 
 constexpr ThreadId kThreadId = 77;
 
@@ -27,7 +28,7 @@ class WalkTrackerTest : public testing::Test {
   }
 
   bool TrySwitch() {
-    return tracker_->TryCommitSwitch(/*force=*/false, [this] {
+    return tracker_->TryCommitSwitch([this] {
       table_->CommitSwitch(revision_, {}, {});
       return true;
     });
@@ -48,13 +49,12 @@ class WalkTrackerTest : public testing::Test {
   }
 
   void ApplySample(SchedulerState::Activity activity, Duration cpu_time,
-                   bool may_wait_for_lock = false) {
+                   Sleep sleep = Sleep::kOutsideWalk) {
     std::vector<ThreadSample> samples = tracker_->BeginSamples(/*only_restarted=*/false);
     ASSERT_EQ(samples.size(), 1);
     samples[0].state.activity = activity;
-    samples[0].time = time_;
     samples[0].cpu_time = cpu_time;
-    samples[0].may_wait_for_lock = may_wait_for_lock;
+    samples[0].sleep = sleep;
     tracker_->ApplySamples(samples);
   }
 
@@ -63,7 +63,6 @@ class WalkTrackerTest : public testing::Test {
   std::optional<InodeTable> table_;
   std::optional<WalkTracker> tracker_;
   uint64_t unique_ = 0;
-  MonotonicTime time_ = GetMonotonicTime();
 };
 
 TEST_F(WalkTrackerTest, WalkIsRestartedExactlyOnceThoughTheDaemonRestartsAtEachStep) {
@@ -92,24 +91,25 @@ TEST_F(WalkTrackerTest, RunnableThreadLeavesItsWalkOnlyByUsingCpuTime) {
   EXPECT_THAT(table_->ListVariables(), testing::IsEmpty());
 }
 
-TEST_F(WalkTrackerTest, ThreadThatWaitsForKernelLockStaysInItsWalk) {
+TEST_F(WalkTrackerTest, SleepEndsTheWalkOnlyIfItIsKnownToBeOutsideOne) {
+  using enum SchedulerState::Activity;
   tracker_->AddThreads(1, {kThreadId});
-  for (int count = 0; count < 3; ++count) {
-    ApplySample(SchedulerState::Activity::kUninterruptible, {}, /*may_wait_for_lock=*/true);
-    time_ += 2 * WalkTracker::kMaxUninterruptibleTime;
+  for (const SchedulerState::Activity activity : {kSleeping, kUninterruptible}) {
+    for (const Sleep sleep : {Sleep::kInWalk, Sleep::kUnknown}) ApplySample(activity, {}, sleep);
   }
   EXPECT_EQ(tracker_->GetOldestSequence(), 0);
-  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kFinal));
+  ApplySample(kSleeping, {}, Sleep::kOutsideWalk);
+  EXPECT_EQ(tracker_->GetOldestSequence(), 1);
 }
 
-TEST_F(WalkTrackerTest, UninterruptibleSleepOutsideTheMountEndsTheWalkOnlyAfterItsTimeout) {
-  tracker_->AddThreads(1, {kThreadId});
-  for (int count = 0; count < 3; ++count) {
-    EXPECT_EQ(tracker_->GetOldestSequence(), 0);
-    ApplySample(SchedulerState::Activity::kUninterruptible, {});
-    time_ += WalkTracker::kMaxUninterruptibleTime / 2;
-  }
-  EXPECT_EQ(tracker_->GetOldestSequence(), 1);
+TEST_F(WalkTrackerTest, RestartedWalkInUnknownSleepPermitsSwitchAndIsRestartedAgain) {
+  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kIntermediate));
+  EXPECT_FALSE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  ApplySample(SchedulerState::Activity::kSleeping, {}, Sleep::kInWalk);
+  EXPECT_FALSE(TrySwitch());
+  ApplySample(SchedulerState::Activity::kSleeping, {}, Sleep::kUnknown);
+  EXPECT_TRUE(TrySwitch());
+  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kFinal));
 }
 
 }  // namespace
