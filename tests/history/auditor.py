@@ -117,28 +117,35 @@ class Auditor:
         try:
             manifest = parse_manifest(data)
             served.revision = manifest.get_number("revision")
-            served.missing_objects = self._repository.audit_objects(
-                manifest, self._visited, start, end)
-            verify_manifest(manifest, self._trusted_key, self._repository.load_object)
-            self._record_revisions(manifest, first_revision)
+            if missing := self._repository.audit_objects(manifest, self._visited, start, end):
+                served.missing_objects = sorted(set(missing) - set(self._map_later_purges(manifest)))
+            self._verify_revisions(manifest, first_revision)
         except MissingObjectError as error:
             served.missing_objects.append(str(error))
         except FormatError as error:
             served.verification_error = str(error)
         if served.missing_objects:
             self._visited.clear()
-            # After all reads, because a purge may delete a pack during any of them.
-            served.missing_objects = sorted(
-                set(served.missing_objects) - self._list_packs_purged_after(served.revision))
         served.audit_end = get_time()
         return served
 
-    def _list_packs_purged_after(self, revision: int) -> set[str]:
-        """Returns the packs that the server may delete at once, because it has a later manifest."""
-        purges = {tuple(manifest.get_values("purge-list")): manifest
-                  for manifest in map(parse_manifest, self._repository.list_manifests())
-                  if _get_purge_revision(manifest) > revision}
-        return set().union(*map(self._repository.list_purged_packs, purges.values()))
+    def _verify_revisions(self, manifest: SignedText, first_revision: int) -> None:
+        """If a purge aborts the verification, repeats it for all revisions that the purge left."""
+        verify_manifest(manifest, self._trusted_key, self._repository.load_object)
+        try:
+            self._record_revisions(manifest, first_revision)
+        except MissingObjectError as error:
+            if (purge := self._map_later_purges(manifest).get(str(error))) is None:
+                raise
+            self._verify_revisions(purge, 0)
+
+    def _map_later_purges(self, manifest: SignedText) -> dict[str, SignedText]:
+        """Returns, by pack, a later manifest that lets the server delete the pack at once."""
+        purges = {tuple(later.get_values("purge-list")): later
+                  for later in map(parse_manifest, reversed(self._repository.list_manifests()))
+                  if _get_purge_revision(later) > manifest.get_number("revision")}
+        return {pack: purge for purge in purges.values()
+                for pack in self._repository.list_purged_packs(purge)}
 
     def _record_revisions(self, manifest: SignedText, first_revision: int) -> None:
         purge_revision = _get_purge_revision(manifest)

@@ -112,8 +112,9 @@ def _list_holders(timeline: Timeline, failure: ReadFailure) -> set[str]:
         first_revision = max(reads, default=(0.0, 0))[1]
     manifests = [served for served in timeline.history.get_events(ServedManifest)
                  if served.revision >= first_revision and served.start < failure.end]
-    # A replica keeps a revision for at least the grace period after its successor.
-    if any(served.revision > first_revision and served.start < failure.end - GC_GRACE_S
+    # A replica keeps a revision for at least the grace period after its successor. How long the
+    # read took excuses nothing: it could have fetched its objects at its start.
+    if any(served.revision > first_revision and served.start < failure.start - GC_GRACE_S
            for served in manifests):
         return set()
     last_revision = first_revision

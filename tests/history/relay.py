@@ -5,7 +5,6 @@ import contextlib
 import http.client
 import http.server
 import random
-import select
 import socket
 import struct
 import threading
@@ -73,14 +72,11 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
                             self.rfile.read(body_size), self._connection_time)
         if len(exchange.request_body) != body_size:
             raise ConnectionError("the caller closed the connection inside the request body")
-        request_filters = list(self.server.request_filters)
-        # A fault may deliver a request late, and any other method may have an effect.
-        is_cancellable = self.command == "GET" and not request_filters
-        for request_filter in request_filters:
+        for request_filter in list(self.server.request_filters):
             request_filter(exchange)
         time.sleep(self.server.round_trip_s / 2)
         if not exchange.status:
-            self._forward(exchange, is_cancellable)
+            self._forward(exchange)
         time.sleep(self.server.round_trip_s / 2)
         for reply_filter in list(self.server.reply_filters):
             reply_filter(exchange)
@@ -96,18 +92,8 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
     def log_message(self, format: str, *args: Any) -> None:
         """Suppresses the access log."""
 
-    def _wait_for_upstream(self, upstream: Optional[socket.socket], timeout_s: float) -> None:
-        """Waits until `upstream` is readable, and raises if the caller closes before that."""
-        poller = select.poll()
-        poller.register(self.connection, select.POLLRDHUP)
-        if upstream is not None:
-            poller.register(upstream, select.POLLIN)
-        if self.connection.fileno() in dict(poller.poll(timeout_s * 1000)):
-            raise ConnectionAbortedError("the caller has abandoned the request")
-
-    def _forward(self, exchange: Exchange, is_cancellable: bool) -> None:
-        if is_cancellable:
-            self._wait_for_upstream(None, 0)
+    def _forward(self, exchange: Exchange) -> None:
+        """Like a network, also delivers a request that its caller has abandoned."""
         port = self.server.get_callee_port()
         if port is None:
             raise ConnectionRefusedError(f"{self.server.callee} is not running")
@@ -116,8 +102,6 @@ class _RelayHandler(http.server.BaseHTTPRequestHandler):
         self._upstream.request(exchange.method, exchange.target, exchange.request_body or None,
                                {**exchange.request_headers,
                                 "Connection": self.headers.get("Connection", "keep-alive")})
-        if is_cancellable:
-            self._wait_for_upstream(self._upstream.sock, UPSTREAM_TIMEOUT_S)
         self._relay_interim_replies(self._upstream.sock)
         reply = self._upstream.getresponse()
         exchange.status, exchange.reply_body = reply.status, reply.read()

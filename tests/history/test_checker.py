@@ -150,6 +150,10 @@ PLANTED_VIOLATIONS = {
         ServedManifest("origin", False, 40, 41, 41, 4), make_served(42, 5),
         Fault("origin", "kill", 42.5, 50), ReadFailure("mount", 43, 44, "", "EIO", 3)]),
     "I/O error after a timeout": ("availability", [ReadFailure("mount", 40, 60, "version", "EIO")]),
+    "I/O error after a timeout during further publishes": ("availability", [
+        ReadFailure("mount", 15, 35, "version", "EIO")]),
+    "slow I/O error in a pinned revision that had not expired": ("availability", [
+        ReadFailure("mount", 21, 41, "version", "EIO", 1)]),
     "job that does not start during a reload": ("availability", [
         Fault("mount", "reload", 14, 17), ReadFailure("mount", 15, 16, "", "RUN_FAILED")]),
     "late adoption beside a healthy proxy": ("freshness", [

@@ -1,16 +1,22 @@
 """The recorders and the checker together catch violations planted in real files and servers."""
 
+import socket
 import threading
+from pathlib import Path
+
+import pytest
 
 from harness import wait_until, write_tree
 
-from . import model, publisher
+from . import auditor as auditor_module, model, publisher
 from .auditor import Auditor
 from .checker import check_history
 from .events import EventLog, StoredRevision, Update, load_history
 from .reader import MountReader, ReaderOptions
+from .relay import LOOPBACK_HOST, Relay
 from .repository import Repository
 from .scenario import list_object_paths
+from .signed_format import parse_manifest
 
 
 def record_until_violated(run_recorder, events_path, promise, plant_violation):
@@ -61,3 +67,45 @@ def test_auditor_catches_a_manifest_that_is_served_without_an_object(cluster, tm
         lambda stop: auditor.run(lambda: ("127.0.0.1", replica.port), stop),
         tmp_path / "events.jsonl", "complete replica",
         list_object_paths(replica.directory)[0].unlink)
+
+
+@pytest.mark.parametrize("is_replacement_lost", [False, True])
+def test_auditor_repeats_an_audit_that_a_purge_aborted(
+        cluster, tmp_path, monkeypatch, is_replacement_lost):
+    monkeypatch.setattr(auditor_module, "_decoded_areas", {})
+    repository = Repository(cluster.start_origin().directory)
+    # The purged file shares its pack with the files of the area.
+    source = write_tree(tmp_path / "source", {"leak": "secret"})
+    publisher.write_tree(source / model.get_area_path(0), {}, model.build_tree(0, 1))
+    revision = cluster.publish(source, "/")["revision"]
+    data = cluster.origin.fetch("manifest")
+    old_paths = set(list_object_paths(repository.directory))
+    cluster.run_publisher_command("purge", "/leak")
+    packs = repository.list_purged_packs(parse_manifest(cluster.origin.fetch("manifest")))
+    wait_until(lambda: not any(Path(repository.get_object_path(pack)).exists() for pack in packs))
+    for path in set(list_object_paths(repository.directory)) - old_paths:
+        if is_replacement_lost and not path.read_bytes().startswith(b"ZCAT"):
+            path.unlink()
+
+    log = EventLog(tmp_path / "events.jsonl")
+    auditor = Auditor("origin", False, repository, cluster.trust_key, 1, log)
+    served = auditor.audit_manifest(data, 0, 0)
+    assert not served.verification_error and not packs & set(served.missing_objects)
+    assert bool(served.missing_objects) == is_replacement_lost
+    stored = load_history([tmp_path / "events.jsonl"]).get_events(StoredRevision)
+    assert [event.versions for event in stored if event.revision == revision] == (
+        [] if is_replacement_lost else [[1]])
+
+
+def test_relay_forwards_an_abandoned_request():
+    with socket.create_server((LOOPBACK_HOST, 0)) as server:
+        server.settimeout(60)
+        relay = Relay([], "server", lambda: server.getsockname()[1])
+        try:
+            with socket.create_connection((LOOPBACK_HOST, relay.server_port)) as caller:
+                # With MSG_MORE, the request is sent together with the end of the connection.
+                caller.sendall(b"GET /manifest HTTP/1.1\r\n\r\n", socket.MSG_MORE)
+            with server.accept()[0] as connection:
+                assert connection.recv(4096).startswith(b"GET /manifest ")
+        finally:
+            relay.close()
