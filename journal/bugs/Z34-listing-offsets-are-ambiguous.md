@@ -30,8 +30,18 @@ Wider offsets were rejected, because they fail 32-bit programs and need a new `k
 Up to about 3 MB. Both maps are lost with the daemon, so a listing of a long unchanged directory that spans two changes and a reload still
 gets `ESTALE`.
 
-Two ambiguities remain, and neither was reproduced: a directory whose inode the kernel has kept for exactly 65,536 switches between two
-changes, and a listing that began during a switch and continues both a reload and 1,024 switches later.
+## Three further wrong listings
+
+`DirectoryListerTest` reproduces each in the kernel.
+
+| Case | Fix |
+|---|---|
+| A directory changes 65,536 switches after its last change, so both versions have the same bits. | Every 32,768th switch treats all known directories as changed. |
+| A listing that began during a switch continues 1,024 switches and a reload later. | Once the 10 bits have wrapped, an offset without a record gets `ESTALE`. |
+| The same without a reload, if another listing began during the 1,024th switch. | The record includes the nonce, and a new listing avoids recorded offsets, if necessary with wide ones. |
+
+Offsets are finite, and the mount has no directory handles. So a listing is still ambiguous if it pauses for 32,768 switches, or if it
+began during a switch, pauses for 1,024, loses its record, and a later listing of that directory gets the same 16 bits.
 
 ## Tests
 

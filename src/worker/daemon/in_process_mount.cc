@@ -19,6 +19,13 @@ StatusOr<std::unique_ptr<InProcessMount>> InProcessMount::Start(Client* client,
   return mount;
 }
 
+void InProcessMount::RestartServer(Client* client, MountServerOptions options) {
+  server_.reset();
+  SharedState& state = state_file_.state();
+  server_ = std::make_unique<MountServer>(client, state.nodes.GetLiveRevision(), device_.get(),
+                                          &state, std::move(options));
+}
+
 InProcessMount::~InProcessMount() {
   const Status status = UnmountFileSystem(mount_point_, state_file_.state().device_number);
   if (!status.ok()) LogWarning("{}", status);

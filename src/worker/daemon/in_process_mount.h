@@ -16,6 +16,8 @@ class InProcessMount {
   ~InProcessMount();
 
   MountServer& server() { return *server_; }
+  // Replaces the server as a reload does. `client` must be usable although the old one is stopped.
+  void RestartServer(Client* client, MountServerOptions options);
 
  private:
   InProcessMount(std::string mount_point, SharedStateFile state_file, FileDescriptor device)

@@ -9,6 +9,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kDotEntryCount = 2;
+constexpr int kMaxNonceAttemptCount = 8;
 
 size_t GetDirentSize(std::string_view name) {
   return FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
@@ -126,19 +127,36 @@ ListingCookie::Format ChooseCookieFormat(const Node& node, const Entry& director
   return is_small ? ListingCookie::Format::kCompact : ListingCookie::Format::kWide;
 }
 
+uint64_t EncodeFirstOffset(ListingCookie cookie) {
+  cookie.index = 0;
+  return cookie.Encode();
+}
+
 }  // namespace
 
 std::optional<Revision> DirectoryLister::FindListedRevision(const Node& node,
                                                             const ListingCookie& cookie) const {
   if (!node.is_live() || cookie.HasVersion(node.listing_version)) return node.revision;
   if (cookie.nonce == 0) return context_.table().FindListingRevision(node.id, cookie.version);
-  // A compact offset has only as many bits as the history needs, so an older listing would get the
-  // sequence number of a later revision.
   const uint32_t sequence =
       node.sequence - ((node.sequence - cookie.version) & cookie.version_mask);
-  if (sequence > first_sequence_ && !nonce_listings_.Contains({node.id, sequence}))
+  // Once the bits of a compact offset have wrapped, it may belong to an older listing.
+  if (cookie.format == ListingCookie::Format::kCompact && sequence > cookie.version_mask &&
+      nonce_sequences_.Find({node.id, EncodeFirstOffset(cookie)}) != sequence)
     return std::nullopt;
   return context_.table().FindLiveRevision(sequence);
+}
+
+void DirectoryLister::AssignNonce(const Node& node, uint32_t sequence, ListingCookie& cookie) {
+  cookie.version = sequence & ListingCookie::kFullVersionMask;
+  for (int attempt = 0; attempt < kMaxNonceAttemptCount; ++attempt) {
+    cookie.nonce = 1 + next_nonce_++ % ListingCookie::kMaxNonce;
+    if (cookie.format != ListingCookie::Format::kCompact) return;
+    const std::pair key(node.id, EncodeFirstOffset(cookie));
+    if (nonce_sequences_.Find(key).value_or(sequence) == sequence)
+      return nonce_sequences_.Insert(key, sequence, /*cost=*/1);
+  }
+  cookie.format = ListingCookie::Format::kWide;  // Older listings may still use those offsets.
 }
 
 Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
@@ -167,11 +185,7 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   const bool is_current = !node.is_live() || (!node.is_switching && sequence == node.sequence &&
                                               cookie.HasVersion(node.listing_version));
   if (is_start) cookie.format = ChooseCookieFormat(node, *directory);
-  if (is_start && !is_current) {
-    cookie.nonce = 1 + next_nonce_++ % ListingCookie::kMaxNonce;
-    cookie.version = sequence & ListingCookie::kFullVersionMask;
-    nonce_listings_.Insert({node.id, sequence}, {}, /*cost=*/1);
-  }
+  if (is_start && !is_current) AssignNonce(node, sequence, cookie);
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
   const bool adds_lookups = has_attributes && is_current &&

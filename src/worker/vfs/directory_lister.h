@@ -21,12 +21,13 @@ class DirectoryLister {
  private:
   // Returns the revision that `cookie` lists, or nullopt if that is no longer known.
   std::optional<Revision> FindListedRevision(const Node& node, const ListingCookie& cookie) const;
+  // Makes `cookie` that of a listing of `node` at `sequence` which the kernel must not keep.
+  void AssignNonce(const Node& node, uint32_t sequence, ListingCookie& cookie);
 
   MountContext& context_;
   WalkGuard& walks_;
-  const uint32_t first_sequence_ = context_.table().GetSequence();
-  // The directories and sequence numbers for which this daemon has begun a listing with a nonce.
-  LruCache<std::pair<NodeId, uint32_t>, std::monostate> nonce_listings_{16384};
+  // By directory and first offset, the sequence numbers of the compact listings with a nonce.
+  mutable LruCache<std::pair<NodeId, uint64_t>, uint32_t> nonce_sequences_{16384};
   std::atomic<uint32_t> next_nonce_ = 0;
 };
 

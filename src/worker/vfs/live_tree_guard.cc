@@ -97,8 +97,8 @@ Status LiveTreeGuard::EnforceCheck() {
   // As in a switch, a cacheable reply in flight must reach the kernel before the invalidation.
   SwitchPlan plan;
   plan.changed_directory_ids = context_.table().RetainLiveDirectories();
-  walks_.WaitForReplies(plan.changed_directory_ids);
-  Status status = ApplySwitchPlan(context_, plan);
+  Status status = walks_.WaitForReplies(plan.changed_directory_ids);
+  if (status.ok()) status = ApplySwitchPlan(context_, plan);
   for (const NodeId id : plan.changed_directory_ids) context_.table().ForgetLookups(id, 1);
   is_enforced_ = status.ok();
   if (status.ok()) {

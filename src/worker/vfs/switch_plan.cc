@@ -1,6 +1,7 @@
 #include "worker/vfs/switch_plan.h"
 
 #include "base/thread_pool.h"
+#include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
@@ -47,6 +48,8 @@ StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeVi
   DirectoryChanges changes;
   SwitchPlan& plan = changes.plan;
   plan.affects_walks = AffectsWalks(directory);
+  const bool renews_listings =
+      (table.GetSequence() + 1) % vfs_tuning::kListingRenewalSwitchCount == 0;
   for (const KnownChild& child : table.ListChildren(directory.id)) {
     const bool ends_walks = child.is_regular_file || child.kind == NodeKind::kNegative;
     if (!child.is_cached && ends_walks) continue;
@@ -63,7 +66,8 @@ StatusOr<DirectoryChanges> CompareChildren(const InodeTable& table, const TreeVi
     if (old_entry.ok()) old_entry = old_tree.FindChild(directory.path, *old_entry, child.name);
     if (old_entry.ok()) old_entry = KeepDirectory(*old_entry);
     // A removed directory is visited too: it may still be a working directory.
-    if (!old_entry.ok() || !AreEqual(*old_entry, KeepDirectory(new_entry)))
+    if (!old_entry.ok() || !AreEqual(*old_entry, KeepDirectory(new_entry)) ||
+        (renews_listings && !is_replaced))
       changes.subdirectories.push_back({child.id, path, old_entry, KeepDirectory(new_entry)});
   }
   return changes;

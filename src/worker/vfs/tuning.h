@@ -34,6 +34,9 @@ inline constexpr Duration kDirectoryGateTimeout = 2s;
 inline constexpr uint64_t kMaxComparedNameCount = 256;
 // How long ReplyBarrier lets threads store their replies if it cannot observe them.
 inline constexpr Duration kAnonymousStoreTime = 200ms;
+// An offset has 16 bits of the switch at which its directory last changed. At this interval of
+// switches all directories count as changed, so that two recent versions never have the same bits.
+inline constexpr uint32_t kListingRenewalSwitchCount = 1 << 15;
 
 // Open files.
 
