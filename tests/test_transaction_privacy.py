@@ -54,3 +54,21 @@ def test_rebase_from_an_expired_revision_does_not_widen_a_mode(cluster, release)
     cluster.mounts[0].wait_for_revision(cluster.origin.get_revision())
     run_transaction(cluster, release, "true", *option, "--rebase", "--keep-modes")
     assert describe_published_tree(cluster, "sw/v1")[b"./etc/config"][0] == 0o100600
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change owners")
+@pytest.mark.parametrize("new_owner", ["2002:3001", "2001:3002"])
+def test_rebase_from_an_expired_revision_needs_force_for_another_owner(cluster, release, new_owner):
+    restore_script = "chown 2001:3001 etc/config"
+    run_transaction(cluster, release, f"chmod 640 etc/config; {restore_script}", "--keep-modes")
+    cluster.mounts[0].wait_for_revision(2)
+    options = [*keep_work(cluster, release, "echo secret >etc/config"), "--rebase", "--keep-modes"]
+    run_transaction(cluster, release, f"chown {new_owner} etc/config", "--keep-modes")
+    cluster.run_publisher_command("gc", "--keep=0")
+    cluster.mounts[0].wait_for_revision(cluster.origin.get_revision())
+    errors = run_transaction(cluster, release, "true", *options, expected_exit_code=1).stderr
+    assert 'private content of "/sw/v1/etc/config"' in errors
+    assert read_published(cluster, "etc/config") == "config\n"
+    run_transaction(cluster, release, restore_script, *options, "--force")
+    assert read_published(cluster, "etc/config") == "secret\n"
+    assert describe_published_tree(cluster, "sw/v1")[b"./etc/config"][:3] == (0o100640, 2001, 3001)

@@ -16,7 +16,8 @@ The work log holds a mode only if the command has set one, so the file takes tha
 ## Fix
 
 A rebase gives a file that was written in place the intersection of its modes in both revisions. A private one also keeps its owner and group,
-unless the old revision has expired: an ordinary user's work log does not hold the real ones.
+unless the old revision has expired: an ordinary user's work log does not hold the real ones. A review found that the file then took
+the new ones silently. That now needs `--force`, unless they equal those in the log.
 
 ## Failed attempts
 

@@ -54,11 +54,13 @@ class LogRebaser {
     for (const TreePath& path : options.replaced_paths) {
       ZENITH_RETURN_IF_ERROR(FindUnseenEntries(options.old_root, new_root, path));
     }
-    // --force may override both refusals, so the message names both.
-    const Status refusal = GetRefusal(options);
-    const Status link_refusal = CheckLinkSources(options);
-    if (refusal.ok() || link_refusal.ok()) return refusal.ok() ? link_refusal : refusal;
-    return FailedPreconditionError("{}; {}", refusal, link_refusal);
+    // --force may override all refusals, so the message names all.
+    Status refusal = GetRefusal(options);
+    for (const Status& other : {CheckLinkSources(options), CheckOwners(options)}) {
+      if (!other.ok())
+        refusal = refusal.ok() ? other : FailedPreconditionError("{}; {}", refusal, other);
+    }
+    return refusal;
   }
 
  private:
@@ -111,6 +113,12 @@ class LogRebaser {
     const Entry& entry = *entries_.at(&node);
     const TreePath path = GetBasePath(node);
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry, reader_.LookUpPath(old_root, path));
+    // The log holds the owner that the view showed, which need not be the published one.
+    if (old_entry == nullptr && (node.mode & S_IROTH) == 0 &&
+        ((!node.has_own_uid && node.uid != entry.uid) ||
+         (!node.has_own_gid && node.gid != entry.gid))) {
+      unknown_owner_paths_.AddPath(FormatTreePath(path));
+    }
     if (!node.has_own_mode) {
       const uint32_t permissions = (old_entry ? old_entry->mode : node.mode) & entry.mode;
       node.mode = S_IFREG | permissions;
@@ -231,6 +239,15 @@ class LogRebaser {
             : "may have replaced; the work is kept: add --force to give them the current content");
   }
 
+  Status CheckOwners(const RebaseOptions& options) const {
+    if (unknown_owner_paths_.GetCount() == 0 || options.force) return OkStatus();
+    return FailedPreconditionError(
+        "--rebase would give the private content of {} the current owner and group, which another "
+        "publish may have changed; the work is kept: check them with `zenith ls -l`, and add "
+        "--force, if necessary with a command that corrects them",
+        unknown_owner_paths_.FormatPaths());
+  }
+
   Status GetRefusal(const RebaseOptions& options) const {
     if (lost_paths_.GetCount() > 0 && !options.can_resume) {
       if (!options.force) {
@@ -267,6 +284,7 @@ class LogRebaser {
   PathSample lost_paths_;
   PathSample changed_link_sources_;
   PathSample unseen_paths_;
+  PathSample unknown_owner_paths_;
 };
 
 }  // namespace
