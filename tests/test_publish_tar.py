@@ -247,8 +247,8 @@ def test_special_members_are_skipped_and_reported(cluster):
     assert read_files(cluster) == {"file": "content"}
 
 
-@pytest.mark.parametrize("group, mask, mode", [("rw-", "---", 0o600), ("r--", "rw-", 0o660)])
-def test_group_bits_come_from_the_mask_of_an_acl(cluster, group, mask, mode):
+@pytest.mark.parametrize("group, mask, mode", [("rw-", "---", 0o600), ("r--", "rw-", 0o640)])
+def test_group_bits_are_those_that_an_acl_grants_the_group(cluster, group, mask, mode):
     acl = f"user::rw-\nuser:1234:r--\ngroup::{group}\nmask::{mask}\nother::---\n"
     archive = make_archive(make_member("a", mode=mode, pax_headers={"SCHILY.acl.access": acl}))
     assert b'ACLs of 1 entries: "/sw/a"' in publish_archive(cluster, archive, "--keep-modes").stdout

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "format/path.h"
+#include "publish/access_acl.h"
 #include "publish/archive_trailer.h"
 
 namespace zenith {
@@ -40,11 +41,25 @@ StatusOr<Timestamp> ReadPaxMtime(std::string_view header_bytes) {
   return ParsePaxTime(value);
 }
 
+// Returns the access ACL as `tar --xattrs` stores it.
+std::vector<AclEntry> ReadAclAttribute(archive_entry* header) {
+  archive_entry_xattr_reset(header);
+  const char* name = nullptr;
+  const void* value = nullptr;
+  size_t size = 0;
+  while (archive_entry_xattr_next(header, &name, &value, &size) == ARCHIVE_OK) {
+    if (ToView(name) != kAccessAclAttribute) continue;
+    return ParseAclAttribute({static_cast<const char*>(value), size});
+  }
+  return {};
+}
+
 // With an ACL, the group bits of a mode are its mask. libarchive puts the owning group's entry
 // there.
 uint32_t GetPermissions(archive_entry* header) {
-  uint32_t mode = archive_entry_perm(header) & ALLPERMS;
-  if (archive_entry_acl_reset(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS) == 0) return mode;
+  uint32_t mode = archive_entry_mode(header);
+  std::vector<AclEntry> acl = ReadAclAttribute(header);
+  archive_entry_acl_reset(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS);
   int type = 0;
   int permissions = 0;
   int tag = 0;
@@ -52,9 +67,13 @@ uint32_t GetPermissions(archive_entry* header) {
   const char* name = nullptr;
   while (archive_entry_acl_next(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS, &type, &permissions, &tag,
                                 &id, &name) == ARCHIVE_OK) {
-    if (tag == ARCHIVE_ENTRY_ACL_MASK) mode = (mode & ~S_IRWXG) | ((permissions << 3) & S_IRWXG);
+    const uint32_t bits = permissions & S_IRWXO;
+    if (tag == ARCHIVE_ENTRY_ACL_MASK) mode = (mode & ~S_IRWXG) | (bits << 3);
+    if (tag == ARCHIVE_ENTRY_ACL_GROUP_OBJ) acl.push_back({AclEntry::Type::kOwningGroup, bits});
+    if (tag == ARCHIVE_ENTRY_ACL_USER) acl.push_back({AclEntry::Type::kNamedUser, bits});
+    if (tag == ARCHIVE_ENTRY_ACL_GROUP) acl.push_back({AclEntry::Type::kNamedGroup, bits});
   }
-  return mode;
+  return RestrictModeToAcl(mode, acl) & ALLPERMS;
 }
 
 bool HasSignificantAttributes(archive_entry* header) {

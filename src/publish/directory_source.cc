@@ -16,6 +16,7 @@
 
 #include "base/text.h"
 #include "format/path.h"
+#include "publish/access_acl.h"
 #include "publish/symlink_reader.h"
 #include "publish/tuning.h"
 #include "publish/unwritten_range.h"
@@ -79,6 +80,27 @@ struct FileAttributes {
   uint32_t gid;
   SpecialKind special_kind;
 };
+
+// Applies the access ACL of the entry `name`, if it has one, to `attributes`.
+Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
+                      struct stat& attributes) {
+  if (!S_ISREG(attributes.st_mode) && !S_ISDIR(attributes.st_mode)) return OkStatus();
+  // fgetxattr would need to open files that the publish excludes.
+  static const bool has_proc = access("/proc/self/fd", X_OK) == 0;
+  const std::string path =
+      has_proc ? fmt::format("/proc/self/fd/{}/{}", directory.descriptor.get(), name)
+               : directory.GetChildPath(name);
+  ssize_t size = lgetxattr(path.c_str(), kAccessAclAttribute, nullptr, 0);
+  std::string value(std::max<ssize_t>(size, 0), '\0');
+  if (size > 0) size = lgetxattr(path.c_str(), kAccessAclAttribute, value.data(), value.size());
+  if (size < 0) {
+    if (errno == ENODATA || errno == ENOTSUP) return OkStatus();
+    return directory.MakeChildError("read the ACL of", name);
+  }
+  value.resize(size);
+  attributes.st_mode = RestrictModeToAcl(attributes.st_mode, ParseAclAttribute(value));
+  return OkStatus();
+}
 
 // Two writes within one clock tick leave the same ctime, so only a read that starts after that tick
 // can detect the second one.
@@ -265,6 +287,7 @@ class DirectorySource : public Source {
     if (fstat(descriptor, &attributes) != 0 || lseek(descriptor, 0, SEEK_SET) != 0) {
       return root_->MakeChildError("list", "");
     }
+    ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(*root_, "", attributes));
     return EnterDirectory(root_, FileAttributes(attributes), root_children_);
   }
 
@@ -293,6 +316,7 @@ class DirectorySource : public Source {
       if (fstatat(parent_descriptor, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
         return parent->MakeChildError("stat", name);
       }
+      ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(*parent, name, status));
       listed.attributes.emplace(status);
     }
     const FileAttributes& attributes = *listed.attributes;
@@ -344,6 +368,7 @@ StatusOr<SourceItem> OpenFileItem(const std::string& path) {
   }
   const auto directory =
       std::make_shared<OpenDirectory>(OpenDirectory{{}, file.parent_path(), std::move(parent)});
+  ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(*directory, file.filename(), attributes));
   SourceItem item = MakeFileItem(directory, file.filename(), FileAttributes(attributes));
   const auto content =
       std::make_shared<DirectoryFileContent>(directory, file.filename(), FileVersion(attributes));

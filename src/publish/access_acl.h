@@ -1,0 +1,28 @@
+// Derives the mode of a source entry whose POSIX access ACL is dropped.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace zenith {
+
+inline constexpr char kAccessAclAttribute[] = "system.posix_acl_access";
+
+struct AclEntry {
+  enum class Type : uint8_t { kOwningGroup, kNamedUser, kNamedGroup };
+
+  Type type;
+  uint32_t permissions;  // As the lowest three bits of a mode.
+};
+
+// Parses a value of kAccessAclAttribute, and omits the entries that the mode already holds.
+std::vector<AclEntry> ParseAclAttribute(std::string_view value);
+
+// Returns `mode`, an st_mode whose group bits are the mask of `acl`, with only the permissions that
+// the owning group has. If `acl` denies a named user or group reading, also clears the bits that
+// would apply to them without it.
+uint32_t RestrictModeToAcl(uint32_t mode, std::span<const AclEntry> acl);
+
+}  // namespace zenith
