@@ -348,7 +348,7 @@ def test_overlay_keeps_the_attributes_of_existing_directories(cluster, make_sour
     cluster.publish(RELEASE, "app")
     before = describe_published_tree(cluster, "app")
     source = make_source({"app/lib/new": "new"}, {".": 0o700, "app": 0o777, "app/lib": 0o711})
-    cluster.publish(source, "/", "--overlay")
+    cluster.publish(source, "/", "--overlay", "--readable-top")
     after = describe_published_tree(cluster, "app")
     assert after.pop(b"./lib/new")
     assert after.pop(b"./lib")[:3] == before.pop(b"./lib")[:3]  # Its mtime follows the new name.

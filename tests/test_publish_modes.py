@@ -59,6 +59,17 @@ def test_overlay_with_kept_modes_opens_no_private_directory(
     cluster.publish(make_source({"lib/licensed": "1"}, {name: published_mode}), "app", "--overlay")
 
 
+def test_overlay_from_an_owner_only_top_directory_needs_an_option(cluster, make_source):
+    cluster.publish(RELEASE, "app")
+    expected_modes = {**get_modes(cluster, "app"), "./licensed": 0o644}
+    source = make_source({"licensed": "1"}, {".": 0o700})
+    for options in ([], ["--keep-modes"]):
+        message = get_refusal(cluster, "publish", source, "--path=app", "--overlay", *options)
+        assert "keeps the wider mode" in message and "--readable-top" in message
+    cluster.publish(source, "app", "--overlay", "--readable-top")
+    assert get_modes(cluster, "app") == expected_modes
+
+
 def test_directory_without_an_archive_member_stays_private(cluster, make_source, tmp_path):
     cluster.publish(make_source(RELEASE, {".": 0o750, "lib": 0o700}), "app", "--keep-modes")
     expected_modes = get_modes(cluster, "app")

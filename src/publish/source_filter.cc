@@ -34,23 +34,24 @@ struct Refusals {
           "published layout, or use --force to replace these entries",
           first_type_change.GetStatus(), type_changes.FormatPaths());
     }
+    const char* const top_hint =
+        has_unreadable_top
+            ? "; --readable-top opens only the source's top directory, as one from mktemp -d needs"
+            : "";
     if (exposed_paths.GetCount() > 0) {
       return FailedPreconditionError(
           "other users cannot read {} in the source, but an overlay keeps the wider mode of a "
           "published directory; nothing was changed; give both the same mode, omit the content "
           "with --exclude PATTERN, or open it with --world-readable; --keep-modes applies to these "
-          "directories only without --overlay",
-          exposed_paths.FormatPaths());
+          "directories only without --overlay{}",
+          exposed_paths.FormatPaths(), top_hint);
     }
     if (unreadable_paths.GetCount() == 0) return OkStatus();
     return FailedPreconditionError(
         "other users cannot read {}: jobs would be locked out, yet anybody could fetch the content "
         "from a replica; omit these entries with --exclude PATTERN, open them with "
         "--world-readable, or publish them as they are with --keep-modes{}",
-        unreadable_paths.FormatPaths(),
-        has_unreadable_top
-            ? "; --readable-top opens only the source's top directory, as one from mktemp -d needs"
-            : "");
+        unreadable_paths.FormatPaths(), top_hint);
   }
 
   PathSample unreadable_paths;
@@ -263,13 +264,12 @@ class FilteredSource : public Source {
   Status MatchOverlayBase(SourceItem& item, const Entry& base) {
     Entry& entry = item.entry;
     if (entry.is_directory() && base.is_directory()) {
-      // The published mode must not open what the source's directory hides. An owner-only top
-      // directory only holds the files that the publisher adds to the published one.
+      // The published mode must not open what the source's directory hides.
       const bool is_exposed =
           (entry.mode & S_IXOTH) == 0 && (~entry.mode & base.mode & (S_IXGRP | S_IXOTH)) != 0;
-      if (is_exposed && !ShouldMakeReadable(entry) && !OmitsPrivateEntries() &&
-          !(IsTopOfSource(entry) && IsOwnerOnly(entry))) {
+      if (is_exposed && !ShouldMakeReadable(entry) && !OmitsPrivateEntries()) {
         refusals_->exposed_paths.AddPath(GetPath());
+        if (IsTopOfSource(entry)) refusals_->has_unreadable_top = true;
       }
       CopyPermissions(base, item);
       entry.mtime = base.mtime;
@@ -292,9 +292,8 @@ class FilteredSource : public Source {
     if (filter_.force || !IsDirectory(replaced) || IsOwnerOnly(*replaced)) return OkStatus();
     return FailedPreconditionError(
         "{} has mode {:04o}, and would get mode {:04o} from the source's top directory, which "
-        "locks "
-        "out all other users; nothing was changed; open that directory with --readable-top, or "
-        "keep its mode with --force",
+        "locks out all other users; nothing was changed; open that directory with --readable-top, "
+        "or keep its mode with --force",
         Quote(GetPath()), replaced->mode, entry.mode);
   }
 
