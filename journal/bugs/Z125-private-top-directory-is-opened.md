@@ -24,19 +24,24 @@ directory without a member keeps its published mode and owner.
 `--readable-top` asks for the old behaviour. Without it, the only way to open the root of an archive or image would be `--world-readable`,
 which also opens `/etc/shadow`.
 
+A review added POSIX ACLs. The group bits of `st_mode` are the ACL's mask, so a file for one named group was opened to its owning group, and
+an entry that denied a user or group was dropped without a refusal. The group now gets its effective permissions, and a denial of reading
+makes the entry private.
+
 ## Failed attempts
 
-None was built. These were considered:
+The first fix allowed an overlay from a top directory of mode 0700, as the usual hotfix. A review removed that exception: no published mode
+changes, but the files of a directory that is really private become readable. These were only considered:
 
 - Keeping the mode silently makes every release from `mktemp -d` unreadable.
 - Widening only 0700 keeps the guess, and opens a directory that is really private.
-- Refusing an overlay from a directory of mode 0700 breaks the usual hotfix, although no published mode changes. It stays allowed.
+- Intersecting the mode with every entry of an ACL lets `user:a:rw-` silently remove everybody's permission to execute a program.
 
 ## Cost
 
 A publish from `mktemp -d` needs `--readable-top` or a `chmod`. With `--keep-modes` it keeps 0700 and warns, and replaces a readable directory
-only with `--force`.
+only with `--force`. Reading ACLs takes one more system call for each file and directory.
 
 ## Tests
 
-`tests/test_publish_modes.py`.
+`tests/test_publish_modes.py` and `tests/test_publish_acls.py`.
