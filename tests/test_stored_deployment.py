@@ -1,5 +1,5 @@
-"""The directories of every tier, as versions 0.1.0 (19ae344), 0.2.0 (514d599) and 0.3.0 (ea2043d)
-left them, must open whole.
+"""The directories of every tier, as versions 0.1.0 (19ae344), 0.2.0 (514d599), 0.3.0 (ea2043d) and
+0.4.0 (7793689) left them, must open whole.
 
 Running this file as a program, with a key of ARCHIVES as its argument and that version as
 ZENITH_BINARY, writes the archive.
@@ -29,10 +29,12 @@ from harness.worker_node import enter_network_namespace
 
 ARCHIVES = {"0.1.0": PROJECT_ROOT / "tests/golden/deployment-v1.tar.xz",
             "0.2.0": PROJECT_ROOT / "tests/golden/deployment-v2.tar.xz",
-            "0.3.0": PROJECT_ROOT / "tests/golden/deployment-v3.tar.xz"}
-LAST_REVISIONS = {"0.1.0": 3, "0.2.0": 3, "0.3.0": 5}
-VERSIONS_WITH_TRACES = ["0.2.0", "0.3.0"]
-# Only the archive of 0.3.0 has these.
+            "0.3.0": PROJECT_ROOT / "tests/golden/deployment-v3.tar.xz",
+            "0.4.0": PROJECT_ROOT / "tests/golden/deployment-v4.tar.xz"}
+LAST_REVISIONS = {"0.1.0": 3, "0.2.0": 3, "0.3.0": 5, "0.4.0": 5}
+VERSIONS_WITH_TRACES = ["0.2.0", "0.3.0", "0.4.0"]
+VERSIONS_WITH_PURGE = ["0.3.0", "0.4.0"]
+# Only the archives of VERSIONS_WITH_PURGE have these.
 PURGED_CONTENT = b"a password that shared a pack with another file\n"
 PUBLISHED_REPLICA_URL = "http://127.0.0.1:1"
 DIRECTORIES = ["keys", "origin", "replica0", "proxy0", "mount0.cache"]
@@ -58,7 +60,7 @@ def write_archive(directory, version):
     try:
         cluster.start_origin(replica_count=1)
         cluster.start_proxy()
-        secret = {"secret": PURGED_CONTENT} if version == "0.3.0" else {}
+        secret = {"secret": PURGED_CONTENT} if version in VERSIONS_WITH_PURGE else {}
         cluster.publish({"file": "first\n", **secret}, "/app", "--tag", "first")
         if secret:
             cluster.run_publisher_command("purge", "/app/secret")
@@ -118,7 +120,7 @@ def test_origin_keeps_its_history_and_publishes_to_its_replica(stored):
         assert tagged.stdout == "first\n"
 
 
-@pytest.mark.parametrize("stored", ["0.3.0"], indirect=True)
+@pytest.mark.parametrize("stored", VERSIONS_WITH_PURGE, indirect=True)
 def test_origin_keeps_its_purge_its_published_replicas_and_its_index(stored):
     with start_origin_and_replica(stored) as origin:
         assert stored.publish(FILES, "/app-2")["new_bytes"] == 0
