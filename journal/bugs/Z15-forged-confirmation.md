@@ -67,3 +67,5 @@ These remain:
 ## Tests
 
 tests/test_origin_signatures.py and tests/test_replica_signatures.py, which includes a rolling upgrade from 0.4.0.
+
+Expected to fail: the tests marked Z15 in tests/known_bugs/test_replication_bugs.py.
