@@ -20,6 +20,7 @@ from harness.repositories import (
     destroy_disk,
     find_largest_object,
     get_status,
+    list_objects,
     save_disk,
     wait_for_problem,
     wait_for_voters,
@@ -255,6 +256,26 @@ def test_emptied_majority_serves_but_confirms_only_after_a_restart_of_the_origin
     cluster.origin.restart()
     publish(cluster, "third")
     assert "warning" not in get_status(cluster.origin)
+
+
+def test_recovery_from_a_lost_object_does_not_replace_the_restart_of_the_origin(cluster):
+    (replica,) = start_group(cluster, 1)
+    origin = cluster.origin
+    publish(cluster, "first")
+    replica.stop()
+    save_disk(replica)()
+    replicated_files = set(list_objects(origin.directory))
+    publish_unconfirmed(cluster, "lost")
+    for file in set(list_objects(origin.directory)) - replicated_files:
+        file.unlink()
+    replica.start()
+    wait_until(lambda: origin.read_log().count("recovered at revision") == 2, "the second recovery")
+    for _ in range(2):  # The repetition finds the revision on the replica.
+        publish_unconfirmed(cluster, "second")
+        assert_converges(cluster, ["first", "second"])
+    wait_for_restart_request(origin)
+    origin.restart()
+    publish(cluster, "third")
 
 
 @pytest.mark.parametrize("remedy", ["replica", "marker"])

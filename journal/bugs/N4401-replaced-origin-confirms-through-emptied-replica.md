@@ -30,6 +30,10 @@ The first version counted replicas that had answered during the recovery towards
 Recovery also recorded only the processes that answered its first queries. A new replica is unverified, so one that answered late in a change of
 the list would have needed a second restart. Recovery now records every answer.
 
+The second version also exempted the replicas that answered when a running origin recovered from a lost object. That origin then confirmed
+through an unverified majority, although no operator had restarted it. Only the first recovery of a process exempts replicas now
+(`test_recovery_from_a_lost_object_does_not_replace_the_restart_of_the_origin`).
+
 Applying the rule to every restart would cover a rollback, but would stop all confirmations whenever a replica restarts while
 another is down.
 

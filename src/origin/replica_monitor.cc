@@ -33,7 +33,9 @@ void ReplicaMonitor::Start(const Epoch& epoch, const RepositoryHead& head,
   const MutexLock lock(mutex_);
   identity_ = head.identity;
   quorum_time_ = recovery_time;
-  recovery_instances_ = std::move(recovery_instances);
+  // Only the operator's start declares that this origin has no successor. A recovery from a lost
+  // object does not.
+  if (!std::exchange(has_started_, true)) recovery_instances_ = std::move(recovery_instances);
   if (head_revision < head_revision_)
     abandoned_ranges_.emplace_back(head_revision + 1, head_revision_);
   epoch_ = epoch;

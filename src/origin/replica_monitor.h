@@ -123,6 +123,7 @@ class ReplicaMonitor {
   std::vector<Replica> replicas_ ABSL_GUARDED_BY(mutex_);
   Epoch epoch_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> recovery_instances_ ABSL_GUARDED_BY(mutex_);
+  bool has_started_ ABSL_GUARDED_BY(mutex_) = false;
   RepositoryIdentity identity_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime quorum_time_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime gap_deadline_ ABSL_GUARDED_BY(mutex_);
