@@ -19,6 +19,7 @@ def publish_blocked_revision(tree, *nodes):
     for node in nodes:
         wait_until(lambda node=node: f"to {revision}: it changes" in json.loads(
             node.run("zenith status /mnt/sw --json"))["problem"])
+        assert f"to {revision}: it changes" in node.run("zenith probe /mnt/sw")
     return revision
 
 

@@ -8,6 +8,7 @@
 #include "worker/fuse/thread_inspection.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
+#include "worker/vfs/covered_files.h"
 
 namespace zenith {
 namespace {
@@ -77,8 +78,10 @@ Status ControlServer::CheckHealth() const {
   static Gauge& is_healthy = GetGauge("zenith_mount_healthy", "1 if /health reports no problem.");
   Status status = context_.client().CheckRevocations();
   status.Update(context_.client().CheckHealth());
-  status.Update(policy_.CheckSwitches());
+  const Status switch_status = policy_.CheckSwitches();
+  if (!IsCoveredFileProblem(GetMessage(switch_status))) status.Update(switch_status);
   status.Update(policy_.CheckTag());
+  status.Update(switch_status);
   is_healthy.Set(status.ok() ? 1 : 0);
   return status;
 }

@@ -13,6 +13,7 @@
 #include "worker/job/mounted_path.h"
 #include "worker/job/timed_call.h"
 #include "worker/revision/freshness.h"
+#include "worker/vfs/covered_files.h"
 
 namespace zenith {
 namespace {
@@ -80,10 +81,10 @@ Status CheckAge(const nlohmann::json& status, Duration max_age) {
 }
 
 // A tag that is removed or has lost a move is a problem of all its followers at once, which a
-// health check must not drain.
+// health check must not drain. So is a publish that removes the directory of a site's mount.
 std::string GetFatalProblem(const nlohmann::json& status) {
   const std::string problem = status.value("problem", "");
-  return problem == status.value("tag_warning", "") ? "" : problem;
+  return problem == status.value("tag_warning", "") || IsCoveredFileProblem(problem) ? "" : problem;
 }
 
 StatusOr<std::string> RunChecks(const ProbeOptions& options) {
@@ -110,7 +111,7 @@ StatusOr<std::string> RunChecks(const ProbeOptions& options) {
   }
   if (options.max_age > Duration::zero())
     ZENITH_RETURN_IF_ERROR(CheckAge(*status, options.max_age));
-  if (const std::string warning = status->value("tag_warning", ""); !warning.empty())
+  if (const std::string warning = status->value("problem", ""); !warning.empty())
     return fmt::format("revision {} ({})", revision, warning);
   if (status->value("fresh", true)) return fmt::format("revision {}", revision);
   return fmt::format("revision {} (may be stale: {})", revision, DescribeOriginAge(*status));
