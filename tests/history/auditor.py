@@ -118,7 +118,8 @@ class Auditor:
             manifest = parse_manifest(data)
             served.revision = manifest.get_number("revision")
             if missing := self._repository.audit_objects(manifest, self._visited, start, end):
-                served.missing_objects = sorted(set(missing) - set(self._map_later_purges(manifest)))
+                served.missing_objects = sorted(
+                    set(missing) - set(self._map_later_purges(manifest)))
             self._verify_revisions(manifest, first_revision)
         except MissingObjectError as error:
             served.missing_objects.append(str(error))
