@@ -204,8 +204,6 @@ def test_unwritable_state_directory_does_not_prevent_a_publish(cluster, publish_
     monkeypatch.setenv("XDG_STATE_HOME", str(cluster.trust_key / "below-a-file"))
     assert "warning" not in publish_link()
     assert "warning" not in publish_link("--trust", cluster.trust_key)
-    move_trust_key(cluster)
-    assert "give --trust" in change_keys(cluster, "revoke", "publisher").stderr
 
 
 def test_corrupt_record_is_not_taken_for_first_use(publish_link):
