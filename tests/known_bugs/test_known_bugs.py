@@ -18,7 +18,7 @@ TIMEOUT_SECONDS = 240
 
 
 # Not strict, because some of the bugs are races.
-@pytest.mark.xfail(reason="a known issue of README.md", strict=False)
+@pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 @pytest.mark.parametrize("bug_id,script", SCRIPTS)
 def test_bug_is_fixed(bug_id, script):
     environment = {

@@ -22,7 +22,7 @@ from test_mount_users import check_inode_limit_through_fusermount, run_script  #
 from test_mount_waiting import KERNEL_VERSION
 
 pytestmark = [
-    pytest.mark.xfail(reason="a known issue of README.md", strict=False),
+    pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False),
     pytest.mark.skipif(os.geteuid() != 0, reason="needs root for mounts and namespaces"),
 ]
 

@@ -7,7 +7,7 @@ import pytest
 from test_automount_pinning import assert_entry_survives_restart
 from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
 
-REASON = "a known issue of README.md"
+REASON = "listed in docs/known-issues.md"
 pytestmark = pytest.mark.xfail(reason=REASON, strict=False)
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from test_publish_conflicts import check_restarted_publish
 
-pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
+pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def test_rollback_without_the_target_of_a_distant_link_needs_force(cluster):

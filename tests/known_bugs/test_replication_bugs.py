@@ -7,7 +7,7 @@ from harness.replication import (
 )
 from harness.repositories import destroy_disk
 
-pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
+pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def test_mirror_with_the_replica_key_confirms_nothing_at_the_url_of_a_replica(cluster):

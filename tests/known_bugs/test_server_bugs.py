@@ -12,7 +12,7 @@ from harness.repositories import check_directory, destroy_disk, find_largest_obj
 from test_damaged_content import decay_pack
 from test_replication import lose_unconfirmed_rotation
 
-pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
+pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def is_publish_confirmed(cluster, url):

@@ -21,7 +21,7 @@ from test_replay_counts import (
     generate_content, publish_with_profile,
 )
 
-pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
+pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import pytest
 from harness import run_zenith
 from harness.transactions import RELEASE, create_work_parent, mount_release  # noqa: F401 (fixtures)
 
-pytestmark = pytest.mark.xfail(reason="a known issue of README.md", strict=False)
+pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def test_replacing_all_releases_of_a_platform_needs_force(cluster, release):
