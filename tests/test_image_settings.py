@@ -12,7 +12,8 @@ ORDINARY_VALUES = {
     "SOURCE": "ssh://git@host:22/a:b@c", "KEYBOARD": "us", "PYTHON_SHA256": "e3b0c442" * 8,
     "MAIN_CLASS": "org.example.Log4j2ConfigurationFactory", "JAVA_VERSION": "jdk-21.0.2+13",
     "CAMPAIGN": "RunIISummer20UL18MiniAODv2", "BUILD_ID": "aB3dE5gH7jK9mN1pQr2St4Uv6W",
-    "TAG": "x86_64-el9-gcc13-opt",
+    "TAG": "x86_64-el9-gcc13-opt", "HF_HOME": "/data/hf_cache", "REGION": "ASIA",
+    "MODEL": "/opt/sk-learn/npm_modules",
 }
 SUSPECT_PUBLIC_VALUES = {
     "SORT_KEY": "name", "AUTH": "none", "PAD_TOKEN": "[PAD]", "ALLOW_EMPTY_PASSWORD": "Yes",
@@ -30,6 +31,9 @@ SECRET_VALUES = {
     "HEADER": "Authorization: Bearer hunter2", "ARGS": "-t ghp_hunter2",
     "JDBC": "jdbc:db://host/a?user=b&password=hunter2", "OPTIONS": "--password=/hunter2",
     "IDENTITY": "-----BEGIN PRIVATE KEY-----\nhunter2",
+    **{f"SERVICE_{index}": prefix + "hunter2" * 6
+       for index, prefix in enumerate(["hf_", "npm_", "sk-", "sk-proj-", "AIza", "eyJ", "ghu_"])},
+    "STORAGE": "AKIA" + "HUNTER22" * 2,
 }
 
 

@@ -23,6 +23,10 @@ secret.
 Four exact forms inside a value also cause the refusal: an assignment to a suspect name, a PEM private key, a service's token prefix, and the
 user information of a URL. No value ever lifts a refusal.
 
+A review found that 0.4.0 had omitted the tokens of several common services only because they looked generated, so they were now published.
+Their prefixes are listed too: Hugging Face, npm, Docker, AWS, Google, `sk-` and JSON Web Tokens. A prefix that ordinary words share, as in
+`hf_cache`, counts only with a token of the service's length.
+
 ## Failed attempts
 
 None was built. Checking names alone was considered, but would publish the password in a `PIP_INDEX_URL` or `Entrypoint`, which 0.4.0 omitted.
@@ -30,6 +34,8 @@ None was built. Checking names alone was considered, but would publish the passw
 ## Cost
 
 An image with suspect names needs one option for each. A generated token without a known prefix, under an ordinary name, is no longer detected.
+No rule can separate it from a public identifier: `BUILD_ID` and `SERVICE` may hold the same text, and 0.4.0's rule also missed every
+hexadecimal token.
 
 ## Tests
 

@@ -25,14 +25,50 @@ bool HasUrlWithCredential(std::string_view text) {
   return false;
 }
 
+struct CredentialPrefix {
+  std::string_view text;
+  size_t min_token_length = 0;  // After a prefix that ordinary words have too, as hf_cache does.
+};
+
 bool HasCredentialPrefix(std::string_view text) {
-  // Of GitHub, GitLab, PyPI, Stripe and Slack, of an HTTP header, and of a PEM key.
-  constexpr auto kPrefixes = std::to_array<std::string_view>(
-      {"ghp_", "gho_", "ghs_", "github_pat_", "glpat-", "pypi-AgE", "sk_live_", "rk_live_", "xoxb-",
-       "xoxp-", "Bearer ", "Authorization: Basic ", "PRIVATE KEY-----", "PRIVATE KEY BLOCK-----"});
-  for (const std::string_view prefix : kPrefixes) {
+  // Of GitHub, GitLab, package registries, AWS, Google, Stripe, Slack and model APIs, of an HTTP
+  // header, of a JSON Web Token, and of a PEM key.
+  constexpr auto kPrefixes = std::to_array<CredentialPrefix>({{"ghp_"},
+                                                              {"gho_"},
+                                                              {"ghr_"},
+                                                              {"ghs_"},
+                                                              {"ghu_"},
+                                                              {"github_pat_"},
+                                                              {"glpat-"},
+                                                              {"gldt-"},
+                                                              {"glrt-"},
+                                                              {"pypi-AgE"},
+                                                              {"dckr_pat_"},
+                                                              {"npm_", 36},
+                                                              {"hf_", 34},
+                                                              {"AKIA", 16},
+                                                              {"ASIA", 16},
+                                                              {"AIza", 35},
+                                                              {"sk_live_"},
+                                                              {"rk_live_"},
+                                                              {"xoxb-"},
+                                                              {"xoxp-"},
+                                                              {"sk-", 32},
+                                                              {"Bearer "},
+                                                              {"Authorization: Basic "},
+                                                              {"eyJ", 16},
+                                                              {"PRIVATE KEY-----"},
+                                                              {"PRIVATE KEY BLOCK-----"}});
+  const auto is_token_character = [](char c) {
+    return absl::ascii_isalnum(c) || c == '_' || c == '-';
+  };
+  for (const auto& [prefix, min_token_length] : kPrefixes) {
     for (size_t start = 0; (start = text.find(prefix, start)) != std::string_view::npos; ++start) {
-      if (start == 0 || !absl::ascii_isalnum(text[start - 1])) return true;
+      const std::string_view token = text.substr(start + prefix.size(), min_token_length);
+      if ((start == 0 || !absl::ascii_isalnum(text[start - 1])) &&
+          token.size() == min_token_length && std::ranges::all_of(token, is_token_character)) {
+        return true;
+      }
     }
   }
   return false;
