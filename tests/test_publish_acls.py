@@ -1,11 +1,14 @@
 """Dropping an ACL lets nobody read an entry who could not read it in the source."""
 
+import contextlib
 import os
 import struct
 import subprocess
+import tarfile
 
 import pytest
 
+from harness.fuse_mock import mount_fuse_mock
 from harness.trees import write_tree
 from test_publish_guards import get_modes, get_refusal
 
@@ -58,3 +61,60 @@ def test_entry_that_an_acl_denies_to_somebody_is_private(
     assert f'cannot read "/app/{name}":' in get_refusal(cluster, "publish", source, "--path=app")
     cluster.publish(source, "app", "--keep-modes")
     assert get_modes(cluster, "app")[f"./{name}"] == expected_mode
+
+
+def encode_nfs4_acl(text):
+    """Converts the text form that bsdtar stores to the value of system.nfs4_acl."""
+    entries = [entry.split(":") for entry in text.split(",")]
+    value = struct.pack(">I", len(entries))
+    for *principal, permissions, flags, kind in entries:
+        name = principal[-1].upper().encode()
+        mask = sum({"r": 1, "w": 2, "x": 32}[letter] for letter in permissions)
+        value += struct.pack(">4I", kind == "deny", 8 * ("i" in flags), mask, len(name))
+        value += name + bytes(-len(name) % 4)
+    return value
+
+
+def write_archive(path, pax_headers):
+    with tarfile.open(path, "w", format=tarfile.PAX_FORMAT) as archive:
+        member = tarfile.TarInfo("tool")
+        member.mode, member.pax_headers = 0o755, pax_headers
+        archive.addfile(member)
+    return path
+
+
+@pytest.fixture(params=["mount", "gnu_tar", "bsdtar"])
+def make_nfs4_source(request, tmp_path):
+    """Returns a function that makes a source whose file "tool" has mode 0755 and an NFSv4 ACL."""
+    with contextlib.ExitStack() as stack:
+
+        def make_source(text):
+            value = encode_nfs4_acl(text)
+            if request.param == "mount":
+                return stack.enter_context(mount_fuse_mock(tmp_path, "nfs4", MOCK_ACL=value.hex()))
+            headers = {"SCHILY.acl.ace": text} if request.param == "bsdtar" else {
+                "SCHILY.xattr.system.nfs4_acl": value.decode()}
+            return write_archive(tmp_path / "source.tar", headers)
+
+        yield make_source
+
+
+@pytest.mark.parametrize("text, expected_mode", [
+    ("owner@:rwx::allow,user:7:r::deny,everyone@:rx::allow", 0o700),
+    ("owner@:rwx::allow,group:7:rx::allow", 0o700),
+    ("owner@:rwx::allow,group@:rx::deny,everyone@:rx::allow", 0o705),
+    ("owner@:rwx::allow,user:7:w::deny,user:8:r:fi:deny,everyone@:rx::allow", 0o755),
+])
+def test_nfs4_acl_restricts_the_mode(cluster, make_nfs4_source, text, expected_mode):
+    source = make_nfs4_source(text)
+    if expected_mode == 0o700:
+        assert 'cannot read "/app/tool":' in get_refusal(cluster, "publish", source, "--path=app")
+    cluster.publish(source, "app", "--keep-modes")
+    assert get_modes(cluster, "app")["./tool"] == expected_mode
+
+
+def test_truncated_nfs4_acl_is_refused(cluster, tmp_path):
+    value = encode_nfs4_acl("everyone@:rx::allow")[:-4]
+    source = write_archive(tmp_path / "source.tar", {"SCHILY.xattr.system.nfs4_acl": value.decode()})
+    assert '"tool": its NFSv4 ACL is truncated' in get_refusal(
+        cluster, "publish", source, "--path=app")

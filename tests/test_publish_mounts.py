@@ -2,14 +2,13 @@
 
 import contextlib
 import os
-import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster
 from harness.browsing import describe_published_tree
-from harness.processes import wait_until
+from harness.fuse_mock import mount_fuse_mock
 from harness.trees import write_tree
 from test_publish_guards import RELEASE, get_refusal, list_names
 
@@ -19,20 +18,8 @@ def start_origin(cluster):
     cluster.start_origin()
 
 
-@contextlib.contextmanager
 def mount_cvmfs_mock(parent_directory, attribute_names):
-    program = parent_directory / "cvmfs_mock"
-    subprocess.check_call(["cc", "-D_FILE_OFFSET_BITS=64", "-o", program,
-                           Path(__file__).with_name("cvmfs_mock.c"), "-lfuse3"])
-    mount_point = write_tree(parent_directory / "cvmfs", {})
-    environment = {**os.environ, "MOCK_ATTRIBUTES": attribute_names}
-    with subprocess.Popen([program, "-f", "-s", mount_point], env=environment) as process:
-        try:
-            wait_until((mount_point / "bin").is_symlink, "the mock's mount")
-            yield mount_point
-        finally:
-            subprocess.run(["fusermount3", "-uz", mount_point])
-            process.kill()
+    return mount_fuse_mock(parent_directory, "cvmfs", MOCK_ATTRIBUTES=attribute_names)
 
 
 def get_symlink_targets(cluster, path):

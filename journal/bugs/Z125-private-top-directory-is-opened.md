@@ -28,6 +28,11 @@ A review added POSIX ACLs. The group bits of `st_mode` are the ACL's mask, so a 
 an entry that denied a user or group was dropped without a refusal. The group now gets its effective permissions, and a denial of reading
 makes the entry private.
 
+NFSv4 ACLs followed, from an NFS mount, GNU tar's attribute and bsdtar's record. The group and others keep what the ordered entries grant them,
+and any denial of reading to a named principal leaves only the owner's bits, because the publisher cannot know that principal's groups. The
+mount was a FUSE mock, not an NFS client. ACLs in vendors' formats stay unevaluated: each has its own encoding, and refusing every entry that
+has one would refuse all files of such a file system.
+
 ## Failed attempts
 
 The first fix allowed an overlay from a top directory of mode 0700, as the usual hotfix. A review removed that exception: no published mode

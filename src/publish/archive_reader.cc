@@ -10,6 +10,7 @@
 #include "format/path.h"
 #include "publish/access_acl.h"
 #include "publish/archive_trailer.h"
+#include "publish/nfs4_acl.h"
 
 namespace zenith {
 namespace {
@@ -41,24 +42,52 @@ StatusOr<Timestamp> ReadPaxMtime(std::string_view header_bytes) {
   return ParsePaxTime(value);
 }
 
-// Returns the access ACL as `tar --xattrs` stores it.
-std::vector<AclEntry> ReadAclAttribute(archive_entry* header) {
+// Returns an extended attribute as `tar --xattrs` stores it, or "" if there is none.
+std::string_view FindAttribute(archive_entry* header, std::string_view attribute_name) {
   archive_entry_xattr_reset(header);
   const char* name = nullptr;
   const void* value = nullptr;
   size_t size = 0;
   while (archive_entry_xattr_next(header, &name, &value, &size) == ARCHIVE_OK) {
-    if (ToView(name) != kAccessAclAttribute) continue;
-    return ParseAclAttribute({static_cast<const char*>(value), size});
+    if (ToView(name) == attribute_name) return {static_cast<const char*>(value), size};
   }
   return {};
 }
 
+Nfs4AclEntry::Principal GetNfs4Principal(int tag) {
+  using enum Nfs4AclEntry::Principal;
+  if (tag == ARCHIVE_ENTRY_ACL_USER_OBJ) return kOwner;
+  if (tag == ARCHIVE_ENTRY_ACL_GROUP_OBJ) return kOwningGroup;
+  return tag == ARCHIVE_ENTRY_ACL_EVERYONE ? kEveryone : kNamed;
+}
+
+// Reads the attribute that GNU tar stores, or the record that bsdtar and star write.
+StatusOr<std::vector<Nfs4AclEntry>> ReadNfs4Acl(archive_entry* header) {
+  const std::string_view attribute = FindAttribute(header, kNfs4AclAttribute);
+  if (!attribute.empty()) return ParseNfs4AclAttribute(attribute);
+  constexpr int kTypes = ARCHIVE_ENTRY_ACL_TYPE_ALLOW | ARCHIVE_ENTRY_ACL_TYPE_DENY;
+  std::vector<Nfs4AclEntry> acl;
+  archive_entry_acl_reset(header, kTypes);
+  int type = 0;
+  int mask = 0;
+  int tag = 0;
+  int id = 0;
+  const char* name = nullptr;
+  while (archive_entry_acl_next(header, kTypes, &type, &mask, &tag, &id, &name) == ARCHIVE_OK) {
+    if ((mask & ARCHIVE_ENTRY_ACL_ENTRY_INHERIT_ONLY) != 0) continue;
+    const uint32_t permissions = ((mask & ARCHIVE_ENTRY_ACL_READ_DATA) != 0 ? S_IROTH : 0) |
+                                 ((mask & ARCHIVE_ENTRY_ACL_WRITE_DATA) != 0 ? S_IWOTH : 0) |
+                                 ((mask & ARCHIVE_ENTRY_ACL_EXECUTE) != 0 ? S_IXOTH : 0);
+    acl.push_back({GetNfs4Principal(tag), type == ARCHIVE_ENTRY_ACL_TYPE_DENY, permissions});
+  }
+  return acl;
+}
+
 // With an ACL, the group bits of a mode are its mask. libarchive puts the owning group's entry
 // there.
-uint32_t GetPermissions(archive_entry* header) {
+StatusOr<uint32_t> GetPermissions(archive_entry* header) {
   uint32_t mode = archive_entry_mode(header);
-  std::vector<AclEntry> acl = ReadAclAttribute(header);
+  std::vector<AclEntry> acl = ParseAclAttribute(FindAttribute(header, kAccessAclAttribute));
   archive_entry_acl_reset(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS);
   int type = 0;
   int permissions = 0;
@@ -73,7 +102,8 @@ uint32_t GetPermissions(archive_entry* header) {
     if (tag == ARCHIVE_ENTRY_ACL_USER) acl.push_back({AclEntry::Type::kNamedUser, bits});
     if (tag == ARCHIVE_ENTRY_ACL_GROUP) acl.push_back({AclEntry::Type::kNamedGroup, bits});
   }
-  return RestrictModeToAcl(mode, acl) & ALLPERMS;
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Nfs4AclEntry> nfs4_acl, ReadNfs4Acl(header));
+  return RestrictModeToNfs4Acl(RestrictModeToAcl(mode, acl), nfs4_acl) & ALLPERMS;
 }
 
 bool HasSignificantAttributes(archive_entry* header) {
@@ -133,7 +163,11 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
     return InvalidArgumentError("{} has size {}, uid {}, gid {} or mtime out of range",
                                 Quote(member.path), size, uid, gid);
   }
-  if (!entry.is_symlink()) entry.mode = GetPermissions(header);
+  if (!entry.is_symlink()) {
+    const StatusOr<uint32_t> permissions = GetPermissions(header);
+    if (!permissions.ok()) return AddContext(permissions.status(), Quote(member.path));
+    entry.mode = *permissions;
+  }
   member.has_extended_attributes = HasSignificantAttributes(header);
   entry.uid = uid;
   entry.gid = gid;

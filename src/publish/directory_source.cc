@@ -17,6 +17,7 @@
 #include "base/text.h"
 #include "format/path.h"
 #include "publish/access_acl.h"
+#include "publish/nfs4_acl.h"
 #include "publish/symlink_reader.h"
 #include "publish/tuning.h"
 #include "publish/unwritten_range.h"
@@ -81,6 +82,16 @@ struct FileAttributes {
   SpecialKind special_kind;
 };
 
+// Returns nullopt and sets errno on failure.
+std::optional<std::string> ReadAttribute(const std::string& path, const char* name) {
+  ssize_t size = lgetxattr(path.c_str(), name, nullptr, 0);
+  std::string value(std::max<ssize_t>(size, 0), '\0');
+  if (size > 0) size = lgetxattr(path.c_str(), name, value.data(), value.size());
+  if (size < 0) return std::nullopt;
+  value.resize(size);
+  return value;
+}
+
 // Applies the access ACL of the entry `name`, if it has one, to `attributes`.
 Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
                       struct stat& attributes) {
@@ -90,16 +101,19 @@ Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
   const std::string path =
       has_proc ? fmt::format("/proc/self/fd/{}/{}", directory.descriptor.get(), name)
                : directory.GetChildPath(name);
-  ssize_t size = lgetxattr(path.c_str(), kAccessAclAttribute, nullptr, 0);
-  std::string value(std::max<ssize_t>(size, 0), '\0');
-  if (size > 0) size = lgetxattr(path.c_str(), kAccessAclAttribute, value.data(), value.size());
-  if (size < 0) {
-    if (errno == ENODATA || errno == ENOTSUP) return OkStatus();
-    return directory.MakeChildError("read the ACL of", name);
+  if (const auto value = ReadAttribute(path, kAccessAclAttribute)) {
+    attributes.st_mode = RestrictModeToAcl(attributes.st_mode, ParseAclAttribute(*value));
+    return OkStatus();
   }
-  value.resize(size);
-  attributes.st_mode = RestrictModeToAcl(attributes.st_mode, ParseAclAttribute(value));
-  return OkStatus();
+  // A file system with POSIX ACLs, which reports ENODATA, has no NFSv4 ACLs.
+  if (const auto value = errno == ENOTSUP ? ReadAttribute(path, kNfs4AclAttribute) : std::nullopt) {
+    const auto acl = ParseNfs4AclAttribute(*value);
+    if (!acl.ok()) return AddContext(acl.status(), Quote(directory.GetChildPath(name)));
+    attributes.st_mode = RestrictModeToNfs4Acl(attributes.st_mode, *acl);
+    return OkStatus();
+  }
+  if (errno == ENODATA || errno == ENOTSUP) return OkStatus();
+  return directory.MakeChildError("read the ACL of", name);
 }
 
 // Two writes within one clock tick leave the same ctime, so only a read that starts after that tick
