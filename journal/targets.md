@@ -38,6 +38,13 @@ that an untraced read of a traced file now allows guesses of packs.
 Version 0.2.0 also missed these, which were not measured again: another site's history within 2 times local disk (2.0 to 4.7), Squid within 1.5 times a
 Zenith proxy's WAN bytes (2 to 3.5), and under 25% of pushed bytes unused (22 to 34%).
 
+## Missed by the fixes of 0.5.0
+
+| Target | Result | Bottleneck |
+|---|---|---|
+| An exact bound on waste without a slower start | A predicted job of 900 MB starts 14 to 27% later, on a loaded machine | [The bound](proven-use.md) makes a job request half of its bytes beyond 60 MB |
+| `.ci/run` in 15 minutes on 32 cores | 16 minutes with a warm ccache, and 20 with a partly cold one | clang-tidy and then the fuzzers take 8 minutes, and the tests of real time 5.5. [Unity builds](ci-determinism.md) were not built. |
+
 ## Not tried
 
 - An unseen job of 190,000 files takes 2.6 times as long as a known one. Its requests have not been logged, and it is now the largest gap.

@@ -20,6 +20,10 @@ Its name includes the host name. For the host's root, the mount point's list of 
 
 Skipping the check for a cache that had passed it once caused N1101.
 
+An ordinary user's record may be in a shared home directory, so its name needs something that is both unique to a machine and stable. The host
+name changes in a rename. `/etc/machine-id` is equal on nodes that boot one image, which would restore this bug, or new at each boot of a
+stateless one. Without either, a renamed machine with an empty cache is in the same state as a new one.
+
 ## Cost
 
 Another user's mount has no record if its machine is renamed and loses the cache before the next mount. Machines must not share root's directory.
