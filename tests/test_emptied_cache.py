@@ -32,6 +32,22 @@ def move_segments(directory):
     (directory / "data-0").rename(f"{directory}.moved")
 
 
+def rename_directory(directory):
+    directory.rename(f"{directory}.old")
+
+
+def replace_directory_with_link(directory):
+    rename_directory(directory)
+    os.mkdir(f"{directory}.new")
+    directory.symlink_to(f"{directory}.new")
+
+
+def replace_segments_with_older_copies(directory):
+    move_segments(directory)
+    shutil.copytree(f"{directory}.moved", directory / "data-0")
+    truncate_segments(directory)
+
+
 def has_removed_segment_open(pid):
     for path in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
@@ -50,6 +66,10 @@ def assert_files_are_readable(mount):
     (truncate_segments, []),
     (truncate_segments, ["--tag", "production"]),
     (move_segments, []),
+    (replace_segments_with_older_copies, []),
+    (rename_directory, []),
+    (rename_directory, ["--tag", "production"]),
+    (replace_directory_with_link, []),
 ])
 def test_prefetch_into_an_emptied_cache_serves_an_offline_mount(cluster, remove_content, options):
     cluster.start_origin()

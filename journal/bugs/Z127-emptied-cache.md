@@ -14,7 +14,7 @@ The cache kept its deleted segments open, and its index still listed their entri
 
 ## Fix
 
-- `DiskCacheChecker` compares the segments with a listing every 5 s, and on each status request. Removed, moved and truncated ones are dropped.
+- `DiskCacheChecker` compares the segments with a listing every 5 s, and on each status request. Removed, moved, replaced and truncated ones are dropped.
 - A new segment needs the lock, which is taken again if its file is gone.
 - `zenith prefetch` waits for such a check of every cache before and after its work, and fails if anything was removed in between.
 - It also makes the mount store the path's catalogs and its revision records. The kernel and the daemon have those in memory, so no read
@@ -22,8 +22,9 @@ The cache kept its deleted segments open, and its index still listed their entri
 
 ## Failed attempts
 
-A test expected that renaming the whole `--cache` directory counts as emptying it. The mount keeps that directory open on purpose, and goes
-on using it under its new name.
+The first fix let a mount go on using a renamed `--cache` directory, which it keeps open, and dropped the test of that case. `zenith prefetch`
+then exited with 0 while a new mount found nothing. Now each access compares the open directory's device and inode with the path's, and opens
+the path again by the rules of a new mount. Failing the prefetch instead would have left the mount filling a directory that nobody reads.
 
 Rejected: writing the records again as soon as they are missing, which races with the operator's `rm -r`; and a control command that names
 catalogs by hash, with which any user could cause failed fetches, and so an unhealthy mount.

@@ -166,10 +166,19 @@ class ConfinedFileSystem final : public FileSystem {
     return info;
   }
 
+  // True if `root` was removed, or `directory_` is known to lead elsewhere.
+  bool IsStale(const FileDescriptor& root) const {
+    struct stat opened {};
+    struct stat named {};
+    if (fstat(root.get(), &opened) != 0 || opened.st_nlink == 0) return true;
+    if (stat(directory_.c_str(), &named) != 0) return errno != EACCES;
+    return named.st_ino != opened.st_ino || named.st_dev != opened.st_dev;
+  }
+
   StatusOr<SharedDescriptor> OpenRoot(bool should_create) {
     const MutexLock lock(mutex_);
-    struct stat info {};
-    if (root_ == nullptr || fstat(root_->get(), &info) != 0 || info.st_nlink == 0) {
+    if (root_ == nullptr || IsStale(*root_)) {
+      root_ = nullptr;
       DirectoryWalk walk{directory_, should_create, kMaxLinkCount};
       ZENITH_ASSIGN_OR_RETURN(FileDescriptor root, walk.OpenPath(AT_FDCWD, directory_));
       root_ = std::make_shared<const FileDescriptor>(std::move(root));

@@ -16,7 +16,7 @@ namespace zenith {
 // Each of these is kPermissionDenied.
 //
 // The first successful call opens a descriptor of `directory`. Later calls start from it, so they
-// need no access to its ancestors unless it is removed.
+// need no access to its ancestors. If it is removed or renamed, the path is opened again.
 std::unique_ptr<FileSystem> MakeConfinedFileSystem(std::string directory);
 
 }  // namespace zenith

@@ -58,11 +58,20 @@ TEST_F(ConfinedFileSystemTest, RefusesLinksAndFifos) {
   EXPECT_FALSE(confined_->RemoveFile(cache_ + "/../../outside/file").ok());
 }
 
-TEST_F(ConfinedFileSystemTest, KeepsItsDirectoryWhenALinkReplacesIt) {
+TEST_F(ConfinedFileSystemTest, CreatesItsDirectoryAgainAfterARename) {
+  std::filesystem::rename(cache_, cache_ + ".moved");
+  ASSERT_OK(confined_->CreateDirectories(cache_ + "/a"));
+  EXPECT_TRUE(std::filesystem::exists(cache_ + "/a"));
+  EXPECT_TRUE(std::filesystem::is_empty(cache_ + ".moved"));
+}
+
+TEST_F(ConfinedFileSystemTest, RefusesAnUntrustedLinkThatReplacesItsDirectory) {
   std::filesystem::rename(cache_, cache_ + ".moved");
   std::filesystem::create_symlink(outside_, cache_);
-  ASSERT_OK(WriteFileDurably(*confined_, cache_ + "/file", "content"));
-  EXPECT_TRUE(std::filesystem::exists(cache_ + ".moved/file"));
+  // A link with a second name is as untrusted as another user's, and needs no root to set up.
+  std::filesystem::create_hard_link(cache_, cache_ + ".link");
+  EXPECT_THAT(WriteFileDurably(*confined_, cache_ + "/file", "content"),
+              HasError(StatusCode::kPermissionDenied, "symbolic link"));
 }
 
 TEST_F(ConfinedFileSystemTest, FollowsOnlyATrustedLinkToItsDirectory) {

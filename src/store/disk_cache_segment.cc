@@ -46,6 +46,15 @@ ino_t GetInodeNumber(const File& file) {
   return attributes.st_ino;
 }
 
+// Returns false if that is unknown.
+bool IsOtherFileAtPath(int descriptor, FileSystem& file_system, const std::string& path) {
+  const StatusOr<FileDescriptor> file = file_system.OpenDescriptor(path, O_RDONLY, 0);
+  struct stat opened {};
+  struct stat named {};
+  return file.ok() && fstat(descriptor, &opened) == 0 && fstat(file->get(), &named) == 0 &&
+         (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino);
+}
+
 }  // namespace
 
 void CacheAppend::AddEntry(const CacheKey& key, std::string_view bytes) {
@@ -238,6 +247,8 @@ CacheSegment::FileState CacheSegment::GetFileState(const std::set<std::string>& 
   const std::string name_prefix = path_prefix_.substr(path_prefix_.rfind('/') + 1);
   const bool has_data_name = names.contains(name_prefix + kDataSuffix);
   if (IsUnlinked()) return has_data_name ? FileState::kReplaced : FileState::kIncomplete;
+  if (has_data_name && IsOtherFileAtPath(descriptor(), file_system_, path_prefix_ + kDataSuffix))
+    return FileState::kReplaced;
   const bool is_complete =
       has_data_name && names.contains(name_prefix + kIndexSuffix) && !IsTruncated();
   return is_complete ? FileState::kComplete : FileState::kIncomplete;
