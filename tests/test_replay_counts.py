@@ -4,6 +4,7 @@ A job that overtakes its replay has more misses. So each job here pauses, and th
 continue without it.
 """
 
+import concurrent.futures
 import ctypes
 import mmap
 import os
@@ -204,6 +205,42 @@ def test_direct_reads_of_the_pages_around_checkpoints_are_correct(cluster):
             for offset in reversed(range(0, len(content), len(page))):
                 byte_count = os.preadv(descriptor, [page], offset)
                 assert page[:byte_count] == content[offset:offset + len(page)]
+
+
+def generate_irregular_files():
+    """Returns 50 MB of files with holes, repeated blocks, and extents that end inside pages."""
+    generator = random.Random(0)
+    sizes = [1, 100, mmap.PAGESIZE - 1, mmap.PAGESIZE, 70_000, BLOCK_BYTES, 300_001, 900_000]
+    parts = [generate_content(index, generator.choice(sizes), generator.choice([1, 1, 3]))
+             for index in range(500)] + [bytes(size) for size in sizes * 5]
+    return {f"lib/{index // 20}/{index}": b"".join(generator.sample(parts, 1 + index % 3))
+            for index in range(160)}
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("length", [None, 5000], ids=["whole files", "ranges"])
+def test_readers_that_race_with_a_replay_get_the_published_bytes(cluster, length):
+    contents = generate_irregular_files()
+    lines = format_reads(contents, contents) if length is None else [
+        f"{offset} {min(length, len(content) - offset)} {len(content)} {name}"
+        for name, content in contents.items() for offset in range(0, len(content), 100_000)]
+    files = publish_with_profile(cluster, contents, lines)
+    mount = cluster.start_mount("--no-trace-reports")
+    check_files(mount, files, ["bin/job", "lib/0/0"])
+
+    def check_pages(seed):
+        generator = random.Random(seed)
+        for name, content in contents.items():
+            with open(mount.path / "app/v2" / name, "rb", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+                offsets = range(0, len(content), mmap.PAGESIZE)
+                for offset in generator.sample(offsets, len(offsets)):
+                    page = os.pread(file.fileno(), mmap.PAGESIZE, offset)
+                    assert page == content[offset:offset + mmap.PAGESIZE], (name, offset)
+
+    with concurrent.futures.ThreadPoolExecutor(3) as pool:
+        list(pool.map(check_pages, range(3)))
+    check_files(mount, files, contents)
 
 
 def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
