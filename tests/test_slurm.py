@@ -455,6 +455,30 @@ def test_attached_srun_forwards_only_files_that_equal_those_of_the_job(nodes, tm
     assert nodes[0].run("cat first.log").count("in another revision than the job's") == 11
 
 
+@pytest.mark.parametrize("request_libraries", ["$srun --send-libs", "SLURM_SEND_LIBS=yes $srun"])
+def test_attached_srun_sends_only_libraries_that_equal_those_of_the_job(nodes, request_libraries):
+    login = nodes[0]
+    library = Path("/usr/lib/x86_64-linux-gnu/libselinux.so.1")
+
+    def publish_library(padding):
+        revision = login.cluster.publish({library.name: library.read_bytes() + padding}, "/lib")
+        for node in nodes:
+            node.wait_for_revision(revision["revision"])
+
+    login.mount_repository()
+    publish_library(b"")
+    job = start_allocation(login, "-w first", f"""
+        export LD_LIBRARY_PATH=/mnt/sw/lib; srun="{ATTACHED_SRUN}"
+        {request_libraries} --bcast=/mnt/shared/copy1 /bin/mkdir same; wait_for_publish
+        {request_libraries} --bcast=/mnt/shared/copy2 /bin/mkdir changed
+        $srun --bcast=/mnt/shared/copy3 /bin/mkdir unsent
+    """)
+    publish_library(b"padding")
+    publish_and_read_output(job, *nodes)
+    assert login.run("ls -d same changed unsent 2>/dev/null || true") == "same unsent"
+    assert f"srun reads /mnt/sw/lib/{library.name} in another" in login.run("cat first.log")
+
+
 def test_srun_that_cannot_pin_itself_forwards_only_files_that_equal_those_of_the_job(nodes):
     login = nodes[0]
     login.mount_repository()

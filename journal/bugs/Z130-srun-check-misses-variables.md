@@ -43,7 +43,11 @@ These were rejected without being built:
 ## Cost
 
 On a node with a mount, each `srun` in the shell of `salloc` runs `zenith run` twice per mount, and an allocation of one node now needs the
-step `zenith-pin` too. Outside that case, the libraries of `--send-libs` are still not compared.
+step `zenith-pin` too.
+
+A model's review showed that the other kinds of `srun` sent the libraries of `--send-libs` unchecked. The plugin now lists them with `ldd`, as
+`srun` does, if the option, `SLURM_SEND_LIBS` or the cluster's configuration asks for them. That costs one `scontrol show config` for
+`--bcast`. Comparing them for every broadcast was rejected, because it would refuse steps that load the job's own libraries.
 
 ## Tests
 

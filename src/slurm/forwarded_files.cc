@@ -55,6 +55,35 @@ std::string ComputeChecksum(const std::string& path) {
   return output.substr(output.size() - std::min(output.size(), kLineSize), kChecksumSize);
 }
 
+// Runs a shell command as srun would: with its environment, and with `argument` as $0.
+std::string RunShellCommand(const char* command, const std::string& argument) {
+  std::vector<const char*> environment;
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    environment.push_back(*variable);
+  std::string output;
+  RunCommand({"/bin/sh", "-c", command, argument.c_str()}, environment, output);
+  return output;
+}
+
+bool IsSendingLibrariesByDefault() {
+  std::error_code error;
+  const std::filesystem::path srun_path = std::filesystem::read_symlink("/proc/self/exe", error);
+  return RunShellCommand(R"("$0" show config)", srun_path.parent_path() / "scontrol")
+             .find("send_libs") != std::string::npos;
+}
+
+// Appends the shared libraries that srun finds for `program`.
+void AppendLibraries(const std::string& program, std::vector<std::string>& paths) {
+  std::istringstream lines(RunShellCommand(R"(/usr/bin/ldd "$0")", program));
+  // A line is "\tNAME => PATH (ADDRESS)" or "\tPATH (ADDRESS)".
+  for (std::string line; std::getline(lines, line);) {
+    const size_t arrow_index = line.find(" => ");
+    const size_t start_index = arrow_index == std::string::npos ? 1 : arrow_index + 4;
+    if (const size_t end_index = line.rfind(" (0x"); end_index != std::string::npos)
+      paths.push_back(line.substr(start_index, end_index - start_index));
+  }
+}
+
 // Returns the value if arguments[index] is the option `name` or `letter`, and then moves `index` to
 // the argument that holds it.
 std::optional<std::string> TakeOptionValue(const std::vector<std::string>& arguments, size_t& index,
@@ -77,6 +106,7 @@ struct ForwardingOptions {
   std::vector<std::string> directories;
   std::vector<std::string> broadcast_commands;
   std::vector<std::string> program_lists;
+  bool may_send_libraries = getenv("SLURM_SEND_LIBS") != nullptr;
 };
 
 // Wherever the command line is ambiguous, the result covers both readings. `command_index` is the
@@ -91,6 +121,7 @@ ForwardingOptions ParseArguments(const std::vector<std::string>& arguments,
     const std::string& previous = arguments[index - 1];
     has_broadcast |= IsLongOption(argument, "--bcast");
     has_program_list |= IsLongOption(argument, "--multi-prog");
+    options.may_send_libraries |= IsLongOption(argument, "--send-libs");
     if (command_index ? index >= *command_index : !argument.starts_with('-')) {
       if (has_program_list) options.program_lists.push_back(argument);
       if (has_broadcast) options.broadcast_commands.push_back(argument);
@@ -129,9 +160,14 @@ std::vector<std::string> ListForwardedFiles(bool has_parsed_options) {
 
   std::vector<std::string> paths = options.inputs;
   paths.insert(paths.end(), options.program_lists.begin(), options.program_lists.end());
+  const bool sends_libraries = !options.broadcast_commands.empty() &&
+                               (options.may_send_libraries || IsSendingLibrariesByDefault());
   for (const std::string& command : options.broadcast_commands) {
-    for (const std::string& directory : options.directories)
-      paths.push_back(FindProgram(command, directory));
+    for (const std::string& directory : options.directories) {
+      const std::string program = FindProgram(command, directory);
+      paths.push_back(program);
+      if (sends_libraries && !program.empty()) AppendLibraries(program, paths);
+    }
   }
   std::ranges::sort(paths);
   paths.erase(std::unique(paths.begin(), paths.end()), paths.end());
