@@ -178,7 +178,11 @@ def test_parallel_job_with_a_post_command_is_refused_at_submission(node):
         assert "cannot pin the PostCmd" in submit_job("parallel", commands, expected_exit_code=1)
     assert node.run("condor_q -allusers -autoformat ClusterId") == ""
     submit_job("parallel", queue)
+    edit = """$AS_USER condor_qedit -constraint true PostCmd '"/bin/true"'"""
+    assert "immutable attribute" in node.run(edit, expected_exit_code=1)
+    assert node.run("condor_q -allusers -autoformat PostCmd") == "undefined"
     submit_job("vanilla", post_command + "queue\n")
+    submit_job("vanilla", "queue\n" + post_command + "queue\n")
 
 
 def test_worker_with_a_dead_mount_leaves_the_pool_and_its_job_stays_in_the_queue(node):

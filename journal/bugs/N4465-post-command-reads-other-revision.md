@@ -23,8 +23,9 @@ job exited with 0 without that node's work. That was reverted.
 
 ## Cost
 
-Submit nodes need the package. A `PostCmd` that reads no mount is refused too. The requirement applies only at submission, so it does not
-see an attribute that `condor_qedit` adds.
+Submit nodes need the package. A `PostCmd` that reads no mount is refused too. The requirement applies only at submission, and a
+model's review added a `PostCmd` with `condor_qedit`. The attribute is now immutable, for jobs of every universe. A submit node without the
+package stays open: a worker's `START` could reject such jobs, but they would then stay idle without a message, and sites replace `START`.
 
 ## Tests
 
