@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from harness.fault_relay import FaultRelay
 from test_pinned_jobs import CALLERS, start_job
 
 READ_SITE_FILE = "cat /mnt/sw/app/site/file"
@@ -72,10 +73,39 @@ def test_switch_keeps_a_mount_on_the_root_of_a_bound_directory(start_worker_node
     assert node.run("zenith run /mnt/sw --revision 1 -- cat /mnt/site/file") == "local"
 
 
-def test_payload_keeps_the_revision_of_a_pilot_whose_own_mount_conflicts(start_worker_node):
+def test_payload_of_a_pilot_whose_own_mount_conflicts_gets_no_older_revision(start_worker_node):
     node = start_worker_node()
     with start_job(node, "") as pilot:
         pilot.run(MOUNT_SITE_DIRECTORY)
         node.wait_for_revision(node.cluster.publish(LINKED_SITE_TREE, "/app")["revision"])
-        assert pilot.run(f"zenith run /mnt/sw -- {READ_SITE_FILE} 2>errors") == "local"
-    assert "new jobs get revision 1" in node.run("cat errors")
+        payload = f"{READ_SITE_FILE} 2>errors || echo refused"
+        for arguments in ("/mnt/sw", "--all"):
+            assert pilot.run(f"zenith run {arguments} -- {payload}") == "refused"
+            errors = node.run("cat errors")
+            assert "revision 2 conflicts with the mount at /mnt/sw/app/site" in errors
+            assert "no job can start" not in errors
+        assert pilot.run(f"zenith run /mnt/sw --revision 1 -- {payload}") == "local"
+
+
+def test_job_gets_the_live_revision_while_the_catalogs_of_the_newest_are_missing(start_worker_node):
+    node = start_worker_node()
+    # With this many files, /app has its own catalog.
+    files = {f"file{index}": str(index) for index in range(3000)}
+    node.cluster.publish(files | {"site": None}, "/app")
+    relay = FaultRelay(node.cluster.origin.port)
+    node.run(f"""
+        umount /mnt/sw
+        zenith mount {relay.url} /mnt/sw --trust {node.cluster.trust_key} --cache /run/cache \\
+          --cache-size 1G --timeout 3s
+        {MOUNT_SITE_DIRECTORY}
+    """)
+    relay.is_cut = True
+    node.cluster.publish(files | LINKED_SITE_TREE, "/app", "--force")
+    manifest = node.cluster.origin.fetch("manifest").decode()
+    relay.rewrite = lambda path, status, body: (
+        503 if path.startswith("/objects/") and path[-62:] not in manifest else status, body)
+    relay.is_cut = False
+    wait_until(lambda: json.loads(node.run("zenith status /mnt/sw --json"))["job_revision"] == 3)
+    job = f"zenith run /mnt/sw -- {READ_SITE_FILE} /mnt/sw/.zenith/revision 2>errors"
+    assert node.run(job) == "local 2"
+    assert "new jobs get revision 2" in node.run("cat errors")

@@ -28,6 +28,11 @@ of this problem, because sites use it to drain workers.
   attempted yet, and the command would wait for catalogs in a pool of two threads.
 - Holding jobs on the live revision whenever the switch is refused was not built. The retirement of one old release would hide all new
   ones from the site. A revision that only lacks the path bypasses nothing.
+- A payload first kept its pilot's revision if the pilot's own mounts conflicted with the live tree too. A model's review removed that: the
+  payload got less than the live tree's revision. It is now refused, which stops only that pilot's payloads and drains nothing.
+- The selection first made its lookups under the thread name that gets provisional replies. The review withheld the newest revision's nested
+  catalogs: the daemon answered from the live tree, and the job got the conflicting revision. The lookups now run in a child process with
+  another name, and a timeout of 10 s selects the live revision.
 
 ## Cost
 
@@ -38,8 +43,10 @@ the jobs, Slurm tasks whose `--input` file is in the tree are refused, because s
 The first node of a job selects for all, and a batch script runs before any other node is asked. So a task is refused, without draining, on
 a node that has a conflicting mount which the first node lacks.
 
-Read in the code, not reproduced: if a job names a revision whose catalogs no source delivers, the daemon answers the check provisionally
-from the live tree. The kernel detaches the job's copy of the mount once it learns of the link.
+Still open: if a job names a revision whose catalogs no source delivers, the daemon answers the check provisionally from the live tree. The
+kernel detaches the job's copy of the mount once it learns of the link. A refusal would stop every job on a tag, and every further step, at
+each site with such a mount during any outage; `test_failed_lookup_keeps_the_site_s_mount_in_a_job_that_started_in_an_outage` forbids that.
+Keeping the provisional directory would show it to all other readers of that revision, because they share its dentry.
 
 ## Tests
 

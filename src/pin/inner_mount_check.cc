@@ -58,7 +58,7 @@ std::optional<std::string> FindInnerMountConflict(const MountTable& table, dev_t
     if (const std::optional<std::string> cause = DescribeConflict(inner, tree)) {
       return "revision " + std::to_string(revision) + " conflicts with the mount at " +
              EscapeMountField(inner.mount_point) + " (" + *cause +
-             "); unmount that to use this revision";
+             "); unmount that to use this revision, or name another with --revision";
     }
   }
   return std::nullopt;
