@@ -20,23 +20,32 @@ UNEXPLAINED_REPORT_COUNT_MAX = 3
 
 
 def _list_current_replicas(timeline: Timeline, route: Route, refusal: RefusedMount) -> list[str]:
-    """Returns the replicas that could give the mount a confirmed revision at or above its floor."""
+    """Returns the replicas that could give the mount a confirmed revision at or above its floor.
+
+    A fault excuses only the attempts to start that it may have affected.
+    """
     history = timeline.history
     restart_time = max((restart.time for restart in timeline.restarts.get(route.mount, ())
                         if restart.time <= refusal.time), default=refusal.time)
+    attempt_time = max([restart_time] + [
+        earlier.time for earlier in history.get_events(RefusedMount)
+        if earlier.mount == route.mount and earlier.time < refusal.time])
     confirmed_revisions = [update.revision for update in history.get_events(Update)
                            if update.confirmed and update.end < restart_time
                            and update.revision and update.revision >= refusal.floor_revision]
-    start = restart_time - (PROXY_RECOVERY_S if route.proxies else 0)
+    first_start = restart_time - (PROXY_RECOVERY_S if route.proxies else 0)
+    start = max(first_start, attempt_time - PROXY_RECOVERY_S)
     if not confirmed_revisions or not timeline.has_healthy_proxy(
             route, start, refusal.time, ANSWERING_FAULTS):
         return []
     required_revision = min(confirmed_revisions)
-    replicas = {served.server for served in history.get_events(ServedManifest)
-                if served.is_replica and served.revision >= required_revision
-                and served.end < restart_time - timeline.clock_skew_s}
-    return sorted(replica for replica in replicas
-                  if timeline.is_healthy(replica, start, refusal.time, ANSWERING_FAULTS))
+    # A replica must have served the revision before the restart, or again since its last fault.
+    return sorted({
+        served.server for served in history.get_events(ServedManifest)
+        if served.is_replica and served.revision >= required_revision
+        and served.end < max(restart_time, start) - timeline.clock_skew_s
+        and timeline.is_healthy(served.server, max(first_start, min(start, served.start)),
+                                refusal.time, ANSWERING_FAULTS)})
 
 
 def check_remounts(timeline: Timeline, counts: Counts) -> Iterator[Violation]:

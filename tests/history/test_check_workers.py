@@ -11,6 +11,7 @@ REMOUNT_ON_OLDER_REVISION = [
     Fault("mount", "empty_disk", 49, 51), Restart("mount", 50, "empty"), Session("mount", 51),
     RevisionRead("mount", 52, 52.1, 2)]
 REFUSED_REMOUNT = [*REMOUNT_ON_OLDER_REVISION[:2], RefusedMount("mount", 50.5, 3)]
+REPEATED_REFUSALS = [*REFUSED_REMOUNT, RefusedMount("mount", 64, 3), RefusedMount("mount", 65, 3)]
 
 
 def make_failing_reads(problem):
@@ -28,6 +29,9 @@ def make_failing_reads(problem):
     ([*REFUSED_REMOUNT, Fault("replica", "partition", 49, 53)], set()),
     ([*REFUSED_REMOUNT, Fault("replica", "partition", 49, 53),
       ServedManifest("other", True, 30, 30.1, 30.2, 3)], {"availability"}),
+    ([*REPEATED_REFUSALS, Fault("replica", "partition", 49, 53),
+      ServedManifest("replica", True, 54, 54.1, 54.2, 3)], {"availability"}),
+    ([*REPEATED_REFUSALS, Fault("replica", "partition", 49, 53)], set()),
     ([StatusReport("mount", 60, 60.1, 2, 1, "")], {"truthful status"}),
     ([StatusReport("mount", 60, 60.1, 2, 31, "")], set()),
     ([StatusReport("mount", 60, 60.1, 2, 1, ""),
