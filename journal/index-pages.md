@@ -60,5 +60,10 @@ empty: the mount's of 2 s, and that of a new proxy, which answered with an empty
 the mount's, which takes two pauses. The proxy's takes one.
 
 A mount now repeats a request that timed out, with 4 s and then 8 s, and a server waits 4 s for its first index. One long timeout was rejected on paper:
-a mount sends its first request before it knows which replicas work. After any other failure, a job still runs without traces.
+a mount sends its first request before it knows which replicas work.
 `test_a_job_gets_its_traces_although_the_index_is_delayed` covers both timeouts.
+
+That only raised the number of pauses that lose the traces to three. The cause was that "no index yet" and "no traces" were one answer. A proxy now marks
+the first with a header, also after its first poll has failed, and a mount marks the page that stands in for a failed request. A job searches again
+for whatever it looked up in such a page, as long as it runs. Status 503 instead of the header was rejected on paper: released workers would take it for
+a failure of the route. `test_a_job_gets_its_traces_after_its_first_index_request_has_failed` covers both marks.

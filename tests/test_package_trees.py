@@ -139,6 +139,28 @@ def test_a_job_gets_its_traces_although_the_index_is_delayed(cluster, uses_proxy
         assert releases == [f"{TREE}/{name.split('/')[0]}"]
 
 
+@pytest.mark.parametrize("uses_proxy", [False, True])
+def test_a_job_gets_its_traces_after_its_first_index_request_has_failed(cluster, uses_proxy):
+    origin = cluster.start_origin()
+    contents = make_packages(20)
+    learn_packages(cluster, contents)
+    name = next(iter(contents))
+
+    with FaultRelay(origin.port) as relay:
+        forward_response = relay.rewrite
+        relay.rewrite = lambda path, status, body: (
+            (503, b"") if path.startswith("/traces") else (status, body))
+        if uses_proxy:
+            cluster.start_proxy(allowed=[relay])
+        mount = cluster.start_mount("--no-trace-reports", sources=[relay])
+        with Shell("setsid", cwd=mount.path / TREE) as job:
+            job.run(f"cat {name} > /dev/null")
+            wait_until(lambda: mount.get_metric("zenith_client_trace_index_failures_total"))
+            relay.rewrite = forward_response
+            releases = wait_until(lambda: list_loaded_releases(mount), "the job's traces")
+        assert releases == [f"{TREE}/{name.split('/')[0]}"]
+
+
 def publish_successor(cluster, name, version):
     """Publishes `version` of the package of the file `name`. Returns the new name of that file."""
     new_name = re.sub(r"-1\.\d+/", f"-1.{version}/", name)

@@ -152,8 +152,8 @@ inline constexpr std::chrono::seconds kIndexResponseTimeout{5};
 // The interval between polls doubles within these bounds while they bring no change.
 inline constexpr Duration kMinIndexPollInterval = 100ms;
 inline constexpr Duration kMaxIndexPollInterval = 3s;
-// How long a request waits at a server that has no index yet. It then gets an empty index, which a
-// job keeps. This is the longest wait that a follower does not take for a failure.
+// How long a request waits at a server that has no index yet. This is the longest wait that a
+// follower does not take for a failure.
 inline constexpr auto kFirstIndexTimeout = kIndexResponseTimeout - std::chrono::seconds(1);
 // A follower gets the whole index if it is more versions behind, or if more releases have changed.
 inline constexpr size_t kMaxLoggedVersions = 64;

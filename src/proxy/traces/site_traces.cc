@@ -141,11 +141,16 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
                (follower.index().releases.empty() ? kUnusedTraceUpstreamTimeout
                                                   : kIdleTraceUpstreamTimeout);
   };
-  for (bool is_first_poll = true; is_needed(); is_first_poll = false) {
-    upstream.is_healthy = follower.Poll().ok();
+  for (bool has_index = false; is_needed();) {
+    const Status status = follower.Poll();
+    upstream.is_healthy = status.ok();
     if (stop_source_.stop_requested()) return;
+    if (!status.ok() && !absl::IsNotFound(status)) {
+      upstream.index_server.StopWaitingForIndex();
+      continue;
+    }
     const std::shared_ptr<const VersionedIndex> previous = upstream.index_server.GetIndex();
-    if (is_first_poll || previous->version != follower.index().version) {
+    if (!std::exchange(has_index, true) || previous->version != follower.index().version) {
       decltype(upstream.releases_by_bundle) releases;
       for (const auto& [release, entry] : follower.index().releases) {
         releases.emplace(entry.bundle.hash, entry);

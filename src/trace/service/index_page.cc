@@ -49,6 +49,9 @@ std::string MakePageUrlPath(std::string_view directory) {
 StatusOr<IndexPage> DecodeIndexPage(std::string_view directory,
                                     const HttpClientResponse& response) {
   ZENITH_RETURN_IF_ERROR(response.ToStatus());
+  if (response.headers.Contains(kTracePendingHeader)) {
+    return UnavailableError("the server has no trace index yet");
+  }
   ZENITH_ASSIGN_OR_RETURN(const TraceIndex entries, DecodeTraceIndex(response.body));
   IndexPage page{.releases = BuildReleaseMap(entries)};
   for (uint64_t depth = response.headers.GetNumber(kTraceDepthHeader).value_or(0);

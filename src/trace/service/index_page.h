@@ -21,6 +21,8 @@ struct IndexPage {
   std::string scope;
   // More than kMaxPageReleases releases lie below `scope`, and the page has none of them.
   bool is_partial = false;
+  // The server had no index, or did not answer. `releases` are those of an earlier page, or none.
+  bool is_provisional = false;
   ReleaseMap releases;  // Those above, at and below `scope`.
 };
 

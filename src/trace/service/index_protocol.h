@@ -15,6 +15,8 @@ inline constexpr std::string_view kTraceBaseHeader = "Zenith-Trace-Base";
 inline constexpr std::string_view kTraceChecksumHeader = "Zenith-Trace-Checksum";
 // "1" if the origin itself responds.
 inline constexpr std::string_view kTraceOriginHeader = "Zenith-Trace-Origin";
+// "1" if the server has no index yet, and sends an empty one instead.
+inline constexpr std::string_view kTracePendingHeader = "Zenith-Trace-Pending";
 
 // The query parameter that requests the IndexPage of a directory: a slash and its encoded path.
 inline constexpr std::string_view kTracePathParameter = "path";

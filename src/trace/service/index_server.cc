@@ -29,8 +29,11 @@ std::vector<std::string> ListChangedReleases(const ReleaseMap& old_releases,
 
 TraceIndexServer::TraceIndexServer(bool is_origin)
     : is_origin_(is_origin),
+      first_index_timeout_(kFirstIndexTimeout),
       index_(std::make_shared<VersionedIndex>()),
-      whole_response_(MakeResponse({}, EncodeTraceIndex({}))) {}
+      whole_response_(MakeResponse({}, EncodeTraceIndex({}))) {
+  whole_response_.headers.Add(kTracePendingHeader, "1");
+}
 
 HttpResponse TraceIndexServer::MakeResponse(const VersionedIndex& index, std::string body) const {
   HttpResponse response;
@@ -54,7 +57,7 @@ HttpResponse TraceIndexServer::BuildResponse(const Waiter& waiter) {
     return response;
   }
   const std::optional<uint64_t>& known_version = waiter.known_version;
-  if (!known_version) return whole_response_;
+  if (!known_version || !has_index_) return whole_response_;
   if (const auto found = responses_by_base_.find(*known_version);
       found != responses_by_base_.end()) {
     return found->second;
@@ -89,7 +92,7 @@ void TraceIndexServer::HandleRequest(const HttpRequest& request, const HttpRespo
     waiter.directory->erase(0, 1);
   }
   MutexLock lock(mutex_);
-  std::chrono::seconds wait = has_index_ ? std::chrono::seconds(0) : kFirstIndexTimeout;
+  std::chrono::seconds wait = has_index_ ? std::chrono::seconds(0) : first_index_timeout_;
   if (has_index_ && poll && poll->after_revision == index_->version) wait = poll->wait;
   if (wait.count() == 0) {
     HttpResponse response = BuildResponse(waiter);
@@ -128,6 +131,11 @@ void TraceIndexServer::SetIndex(VersionedIndex index) {
   }
   lock.unlock();
   for (auto& [responder, response] : responses) responder.Send(std::move(response));
+}
+
+void TraceIndexServer::StopWaitingForIndex() {
+  const MutexLock lock(mutex_);
+  first_index_timeout_ = {};
 }
 
 std::shared_ptr<const VersionedIndex> TraceIndexServer::GetIndex() const {

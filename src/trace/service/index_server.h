@@ -16,11 +16,14 @@ class TraceIndexServer {
  public:
   explicit TraceIndexServer(bool is_origin = false);
 
-  // Answers a GET. Until the first SetIndex, a request waits for up to a second. Never blocks.
+  // Answers a GET. Until the first SetIndex, a request waits for up to kFirstIndexTimeout, and
+  // the response has kTracePendingHeader. Never blocks.
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
 
   // Answers the waiting long polls if the version is new. Calls must not overlap.
   void SetIndex(VersionedIndex index);
+  // Later requests do not wait for the first SetIndex.
+  void StopWaitingForIndex();
   std::shared_ptr<const VersionedIndex> GetIndex() const;
 
  private:
@@ -40,6 +43,7 @@ class TraceIndexServer {
   const bool is_origin_;
   mutable Mutex mutex_;
   bool has_index_ ABSL_GUARDED_BY(mutex_) = false;
+  std::chrono::seconds first_index_timeout_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const VersionedIndex> index_ ABSL_GUARDED_BY(mutex_);
   HttpResponse whole_response_ ABSL_GUARDED_BY(mutex_);
   std::deque<Change> changes_ ABSL_GUARDED_BY(mutex_);  // Oldest first.

@@ -1,6 +1,7 @@
 #include "worker/prefetch/trace/index_cache.h"
 
 #include "base/logging.h"
+#include "base/metrics.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
@@ -67,6 +68,8 @@ void TraceIndexCache::SendRequest(const std::string& scope, std::chrono::seconds
 
 void TraceIndexCache::FinishFetch(const std::string& scope,
                                   const StatusOr<HttpClientResponse>& response) {
+  static Counter& failure_count = GetCounter("zenith_client_trace_index_failures_total",
+                                             "Requests for the trace index that jobs will repeat.");
   StatusOr<IndexPage> decoded =
       response.ok() ? DecodeIndexPage(scope, *response) : response.status();
   std::shared_ptr<const IndexPage> page;
@@ -79,8 +82,13 @@ void TraceIndexCache::FinishFetch(const std::string& scope,
     if (page->scope != scope) pages_.Erase(scope);
   } else {
     LogDebug("no trace index for {}: {}", Quote("/" + scope), decoded.status());
-    page = FindPage(scope, MonotonicTime::min());
-    if (page == nullptr) page = std::make_shared<IndexPage>(IndexPage{scope});
+    const auto expired = FindPage(scope, MonotonicTime::min());
+    IndexPage substitute = expired != nullptr ? *expired : IndexPage{scope};
+    // A server without traces, such as a static one, would give the same answer again.
+    substitute.is_provisional =
+        !absl::IsNotFound(decoded.status()) && !absl::IsInvalidArgument(decoded.status());
+    if (substitute.is_provisional) failure_count.Increment();
+    page = std::make_shared<IndexPage>(std::move(substitute));
   }
   pages_.Insert(page->scope, {page, GetMonotonicTime() + std::chrono::seconds(lifetime_seconds)},
                 EstimateMemoryBytes(*page));

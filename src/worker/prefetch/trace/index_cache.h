@@ -27,6 +27,11 @@ class TraceIndexCache {
   // an empty one stands in. `on_done` runs once, on any thread, possibly inside the call.
   void FetchPage(const std::string& scope, std::function<void()> on_done);
 
+  // Runs `task` after `delay`, on a thread that must not block.
+  void Schedule(Duration delay, std::function<void()> task) {
+    context_.fetcher().Schedule(delay, std::move(task));
+  }
+
  private:
   struct CachedPage {
     std::shared_ptr<const IndexPage> page;

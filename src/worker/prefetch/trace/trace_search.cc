@@ -15,6 +15,9 @@ constexpr size_t kMaxPageRequests = 4 * kMaxReleasesPerTrace;
 constexpr size_t kMaxPendingPages = 8;
 constexpr size_t kMaxWaitingVisits = 64;
 constexpr size_t kMaxDeferringReleases = 4;
+// The delay doubles with each retry.
+constexpr std::chrono::seconds kFirstRetryDelay{2};
+constexpr int kMaxRetryDoublingCount = 4;
 
 }  // namespace
 
@@ -45,7 +48,7 @@ bool TraceSearch::IsLoading() const {
 
 bool TraceSearch::ShouldDeferHeuristics() const {
   const MutexLock lock(mutex_);
-  return load_count_ > 0 && tree_traces_.empty() &&
+  return load_count_ > 0 && retry_count_ == 0 && tree_traces_.empty() &&
          requested_releases_.size() <= kMaxDeferringReleases &&
          page_request_count_ <= kMaxPageRequestsBeforeJob;
 }
@@ -71,13 +74,14 @@ bool TraceSearch::SearchBundles(const Visit& visit, Tasks& tasks) {
   if (IsKnownToTree(visit.path)) return true;
   const auto is_above = [&](const std::string& tree) { return IsAtOrBelow(visit.path, tree); };
   if (std::ranges::any_of(pending_trees_, is_above)) return false;
-  const auto page = source_.index().FindPage(visit.directory, start_time_);
+  const auto page = source_.index().FindPage(visit.directory, min_expiry_time_);
   if (page == nullptr) {
     if (page_request_count_ >= (visit.is_job_read ? kMaxPageRequests : kMaxPageRequestsBeforeJob))
       return true;
     RequestPage(visit, tasks);
     return false;
   }
+  if (page->is_provisional) ScheduleRetry(visit, tasks);
   if (requested_releases_.size() >=
       (visit.is_job_read ? kMaxReleasesPerTrace : kMaxReleasesBeforeJob))
     return true;
@@ -102,6 +106,32 @@ bool TraceSearch::SearchBundles(const Visit& visit, Tasks& tasks) {
   }
   for (const TraceIndexEntry* entry : packages) RequestBundle(*entry, LoadKind::kBundle, tasks);
   return true;
+}
+
+void TraceSearch::ScheduleRetry(const Visit& visit, Tasks& tasks) {
+  retried_visits_.push_back(visit);
+  if (retried_visits_.size() > kMaxWaitingVisits) {
+    visited_directories_.Erase(retried_visits_.front().key);
+    retried_visits_.pop_front();
+  }
+  if (retried_visits_.size() > 1) return;
+  const Duration delay = kFirstRetryDelay * (1 << std::min(retry_count_++, kMaxRetryDoublingCount));
+  tasks.emplace_back([this, delay, weak = weak_from_this()] {
+    source_.index().Schedule(delay, [weak] {
+      if (const auto self = weak.lock()) self->RetryVisits();
+    });
+  });
+}
+
+void TraceSearch::RetryVisits() {
+  Tasks tasks;
+  MutexLock lock(mutex_);
+  min_expiry_time_ = GetMonotonicTime();
+  for (Visit& visit : std::exchange(retried_visits_, {})) {
+    if (!SearchBundles(visit, tasks)) waiting_visits_.push_back(std::move(visit));
+  }
+  lock.unlock();
+  for (const auto& task : tasks) task();
 }
 
 void TraceSearch::RequestPage(const Visit& visit, Tasks& tasks) {

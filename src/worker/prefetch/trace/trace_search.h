@@ -49,6 +49,9 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   void RequestPage(const Visit& visit, Tasks& tasks) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool RequestBundle(const TraceIndexEntry& entry, LoadKind kind, Tasks& tasks)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Searches for `visit` again once its provisional page has expired.
+  void ScheduleRetry(const Visit& visit, Tasks& tasks) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RetryVisits();
 
   bool IsKnownToTree(std::string_view path) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TraceSource::LoadCallback BeginLoad(LoadKind kind, std::string key)
@@ -58,12 +61,15 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   TraceSource& source_;
   const ObjectRef root_;
   const TraceSource::LoadCallback on_progress_;
-  const MonotonicTime start_time_ = GetMonotonicTime();
 
   mutable Mutex mutex_;
   RecentSet<size_t> visited_directories_ ABSL_GUARDED_BY(mutex_){2048};
   RecentSet<size_t> profile_directories_ ABSL_GUARDED_BY(mutex_){2048};
   std::deque<Visit> waiting_visits_ ABSL_GUARDED_BY(mutex_);
+  std::deque<Visit> retried_visits_ ABSL_GUARDED_BY(mutex_);
+  int retry_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  // Pages that had expired by this time are fetched again.
+  MonotonicTime min_expiry_time_ ABSL_GUARDED_BY(mutex_) = GetMonotonicTime();
   size_t load_count_ ABSL_GUARDED_BY(mutex_) = 0;  // In progress.
   size_t page_request_count_ ABSL_GUARDED_BY(mutex_) = 0;
   absl::flat_hash_set<std::string> pending_scopes_ ABSL_GUARDED_BY(mutex_);
