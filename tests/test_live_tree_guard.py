@@ -11,6 +11,7 @@ from test_pinned_jobs import CALLERS, for_each_caller, publish_file, start_job
 from test_slurm import STOP_SLURMD, nodes  # noqa: F401
 
 ALL_DEVICES_MARKER = 0x7a500000
+UNCHECKED_JOB_MARKER = ALL_DEVICES_MARKER - 1
 SHARE = "--share-mounts /run/execute"
 REFUSED = "Input/output error"
 BIND = "mount --bind /mnt/sw/app /run/execute/app; mount --bind /mnt/sw /run/execute/whole"
@@ -85,6 +86,34 @@ def test_warm_lookups_leave_the_kernel_only_while_a_job_needs_the_check(node):
         with start_job(node, "", f"/mnt/sw {SHARE}") as job:
             node.run(BIND)
             assert job.run("cat /run/execute/app/file").endswith(REFUSED)
+
+
+def test_check_outlasts_the_marker_of_a_job_but_not_for_a_job_that_waives_it(node):
+    node.mount_repository("/mnt/other")
+    reset_marker = "-- prlimit --locks=unlimited"  # As pam_limits does for su and runuser.
+    with start_job(node, "", f"--all {SHARE} --no-caller-check"):
+        assert not get_status(node)["checks_callers"]
+        with start_job(node, "", f"/mnt/sw {SHARE} {reset_marker}") as job:
+            node.run(BIND)
+            # Both daemons search for jobs at the same interval.
+            for _ in range(2):
+                node.run(f"zenith run /mnt/other {SHARE} -- true")
+                wait_until(lambda: not get_status(node, "/mnt/other")["checks_callers"])
+            assert job.run("cat /run/execute/app/file").endswith(REFUSED)
+        wait_until(lambda: not get_status(node)["checks_callers"])
+
+
+def test_nested_job_cannot_waive_the_check(node):
+    with start_job(node, "", f"--all {SHARE} -- zenith run --all --no-caller-check") as job:
+        assert job.run("prlimit --locks --noheadings --output SOFT") == str(ALL_DEVICES_MARKER)
+
+
+def test_pinned_srun_waives_the_check(nodes):  # noqa: F811
+    login = nodes[0]
+    login.mount_repository()
+    login.write_script("prolog", "prlimit --locks --noheadings --output SOFT >srun.out")
+    login.run("$AS_USER salloc -w first srun --prolog /mnt/shared/prolog true")
+    assert login.run("cat srun.out") == str(UNCHECKED_JOB_MARKER)
 
 
 @for_each_caller

@@ -34,13 +34,22 @@ a GETATTR in every path walk. The daemon fails that for a pinned caller. A faile
 - The daemon stops cacheable replies in `InodeTable`, waits behind the barrier of a switch, invalidates the live directories, and then replies.
 - A caller in the daemon's mount namespace passes. Another is refused if its mount table has a pin of this device, which survives `sudo`, or
   if it has the marker, which survives a container without the pin. A daemon ignores the marker that it has inherited itself.
-- The check ends when a search of `/proc` finds no marked process. A job is marked before its ioctl, so the search cannot miss a starting one.
+- The check ends when a search of `/proc` finds no marked process, and none that has a pin and receives mounts. A job is marked before its ioctl, so the search cannot miss a starting one.
 - The flag is in shared memory. A new daemon also searches for marked jobs that have its pin, or share a peer group with it. That covers a
   repository which is mounted during a job, and the upgrade of a 0.4.0 daemon.
 
 Still open without `--no-live-tree`: an overlay that arrives during a job. overlayfs checks permissions only in the topmost layer that has the
 directory, and `fuse-overlayfs` reads on the job's behalf from the host's namespace. A bind of a single file passes no live directory.
 systemd's triggers do not enable the check, because every machine has one for `binfmt_misc`.
+
+## Review
+
+A second model found that the first version ended the check when no process had the marker. `zenith run --all -- runuser -u batch job` has none,
+because `pam_limits` resets the limits of `runuser` itself, and that job read the live tree through a later bind mount. Marking `zenith-hold`
+would not have covered Slurm, which has no holder, nor a job's background processes.
+
+An `srun` that pinned itself started the check on a login node with automount(8), for as long as its step ran. It now passes `--no-caller-check`.
+It reads only the files that it forwards, and the tasks compare those that lie in a live tree, as for an `srun` that cannot be pinned.
 
 ## Failed attempts
 

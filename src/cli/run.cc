@@ -15,6 +15,7 @@ namespace {
 struct RunOptions {
   std::string mount_point;
   bool pin_all_mounts = false;
+  bool waives_caller_check = false;
   std::string expected_pins;
   std::vector<std::string> shared_directories;
   RevisionSelector selector;
@@ -74,10 +75,11 @@ StatusOr<int> RunPinned(RunOptions options) {
   if (options.expected_pins.empty() || !pins.empty()) unsetenv("ZENITH_REVISION");
   if (const Pins readable = GetReadablePins(pins); has_revision_variable && readable.size() == 1)
     setenv("ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
-  ZENITH_ASSIGN_OR_RETURN(
-      const int error_number,
-      ExecutePinned(pins, options.command_line, {.covers_all_mounts = options.pin_all_mounts},
-                    options.shared_directories));
+  ZENITH_ASSIGN_OR_RETURN(const int error_number,
+                          ExecutePinned(pins, options.command_line,
+                                        {.covers_all_mounts = options.pin_all_mounts,
+                                         .waives_caller_check = options.waives_caller_check},
+                                        options.shared_directories));
   fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(options.command_line[0])));
   return GetExecFailureExitCode(error_number);
 }
@@ -106,6 +108,9 @@ const CommandRegistration kRegistration(
                      "For root: let the host see what the job mounts in this directory, which must "
                      "hold no Zenith mount. Repeatable")
           .SetValueName("DIRECTORY");
+      command.AddFlag("--no-caller-check", options->waives_caller_check,
+                      "Keep the live tree fast for others, although a later automount of it can "
+                      "then show this job another revision");
       command.AddOption("--timeout", options->timeout,
                         "Do not start the job if the mounts take longer to answer");
       command.AddExample("zenith run /sw -- /sw/python/3.12/bin/python analysis.py");

@@ -77,4 +77,12 @@ std::optional<std::string> EnableCallerChecks(const Pins& pins, bool covers_all_
   return std::nullopt;
 }
 
+bool TryWaiveCallerChecks() {
+  rlimit limit = {};
+  if (getrlimit(RLIMIT_LOCKS, &limit) != 0 || JobMarker::Decode(limit.rlim_cur)) return false;
+  limit.rlim_cur = kUncheckedJobMarker;
+  setrlimit(RLIMIT_LOCKS, &limit);  // After a failure, the process can only prolong a check.
+  return true;
+}
+
 }  // namespace zenith

@@ -33,6 +33,9 @@ struct JobMarker {
   friend bool operator==(const JobMarker&, const JobMarker&) = default;
 };
 
+// The soft RLIMIT_LOCKS of a job that has waived the check. It is no JobMarker.
+inline constexpr uint64_t kUncheckedJobMarker = 0x7a4fffff;
+
 // Gives the calling thread kPinningThreadName, which also exempts it from the check.
 class ScopedPinningName {
  public:
@@ -54,5 +57,9 @@ class ScopedPinningName {
 [[nodiscard]] std::optional<std::string> EnableCallerChecks(const Pins& pins,
                                                             bool covers_all_mounts,
                                                             bool shares_mounts);
+
+// Instead of EnableCallerChecks: sets kUncheckedJobMarker, so that the process prolongs no check.
+// Returns false, and changes nothing, if the process belongs to a job that needs the check.
+[[nodiscard]] bool TryWaiveCallerChecks();
 
 }  // namespace zenith

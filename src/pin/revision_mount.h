@@ -14,6 +14,7 @@ struct PinOptions {
   // The caller has isolated the mounts. Those that it has left shared stay so, unless they hold a
   // mount point of `pins`.
   bool shares_mounts = false;
+  bool waives_caller_check = false;  // See TryWaiveCallerChecks.
 };
 
 // Makes each mount point of `pins` show its revision, and likewise every other mount of that live

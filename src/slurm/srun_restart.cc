@@ -22,7 +22,9 @@ std::vector<const char*> MakeCommandPrefix(const char* zenith_path,
                                            const std::vector<RunArguments>& runs, bool is_trial) {
   std::vector<const char*> command;
   for (const RunArguments& arguments : runs) {
-    command.insert(command.end(), {zenith_path, "run"});
+    // The check would slow the live tree for a whole login node. DescribeForwardedFiles covers a
+    // file that srun reads through a later mount.
+    command.insert(command.end(), {zenith_path, "run", "--no-caller-check"});
     for (const std::string& argument : arguments) command.push_back(argument.c_str());
     if (is_trial) command.push_back(kTrialTimeoutOption);
     command.push_back("--");

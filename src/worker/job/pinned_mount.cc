@@ -144,9 +144,11 @@ StatusOr<int> ExecutePinned(const Pins& pins, const std::vector<std::string>& co
   if (!pins.empty() || options.covers_all_mounts) {
     const ScopedPinningName thread_name;
     ZENITH_RETURN_IF_ERROR(HoldMounts(pins));
-    if (const std::optional<std::string> error =
-            EnableCallerChecks(pins, options.covers_all_mounts, !shared_directories.empty())) {
-      return FailedPreconditionError("{}, because {}", kUnfitNodeMessage, *error);
+    if (!options.waives_caller_check || !TryWaiveCallerChecks()) {
+      if (const std::optional<std::string> error =
+              EnableCallerChecks(pins, options.covers_all_mounts, !shared_directories.empty())) {
+        return FailedPreconditionError("{}, because {}", kUnfitNodeMessage, *error);
+      }
     }
     if (unshare(CLONE_NEWNS) != 0) {
       if (const std::optional<std::string> launcher = FindLauncher())

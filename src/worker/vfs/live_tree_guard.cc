@@ -113,11 +113,11 @@ void LiveTreeGuard::Update() {
   const MutexLock lock(mutex_);
   // The previous daemon may have ended in EnforceCheck, or have lacked the check.
   if (!checks_callers_ || !EnforceCheck().ok()) return;
-  if (HasJobMarker(marked_thread_id_, device_number_)) return;
+  if (NeedsCallerCheck(job_thread_id_, device_number_)) return;
   is_enforced_ = false;  // A job that starts during the search waits for its result.
-  const std::optional<ThreadId> marked_id = FindMarkedProcess(device_number_);
-  marked_thread_id_ = marked_id.value_or(0);
-  is_enforced_ = marked_id != 0;
+  const std::optional<ThreadId> job_id = FindCheckedProcess(device_number_);
+  job_thread_id_ = job_id.value_or(0);
+  is_enforced_ = job_id != 0;
   if (is_enforced_) return;
   SetCallersChecked(false);
   LogInfo("no job needs the caller check any more");

@@ -30,7 +30,7 @@ class LiveTreeGuard {
   Status HandleCheckRequest(const Request& request, RequestContext& call);
 
   bool NeedsUpdate() const { return context_.table().AreCallersChecked(); }
-  // Ends the check if the last marked job has ended. Waits for lookups and listings in progress.
+  // Ends the check if no job needs it any more. Waits for lookups and listings in progress.
   void Update();
 
   void AddStatus(nlohmann::json& status) const;
@@ -48,9 +48,9 @@ class LiveTreeGuard {
   const bool has_live_tree_;
   const std::atomic_ref<bool> checks_callers_;
   Mutex mutex_;
-  // EnforceCheck has succeeded, and no search for marked jobs is running. Written under mutex_.
+  // EnforceCheck has succeeded, and no search for jobs is running. Written under mutex_.
   std::atomic<bool> is_enforced_ = false;
-  ThreadId marked_thread_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Spares the search while it runs.
+  ThreadId job_thread_id_ ABSL_GUARDED_BY(mutex_) = 0;  // Spares the search while it runs.
   std::atomic<uint64_t> refusal_count_ = 0;
   std::atomic<const char*> last_refusal_cause_ = nullptr;
 };

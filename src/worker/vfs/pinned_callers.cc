@@ -68,7 +68,14 @@ absl::flat_hash_set<std::string> ListPeerGroups(std::string_view mount_info) {
   return groups;
 }
 
-// Like FindMarkedProcess. `is_selected` takes a process and its soft RLIMIT_LOCKS.
+// As in EnableCallerChecks, the triggers of systemd do not count.
+bool ReceivesMounts(std::string_view mount_info) {
+  return std::ranges::any_of(SplitText(mount_info, '\n'), [](std::string_view line) {
+    return line.find(" - autofs systemd-") == line.npos && !ListPeerGroups(line).empty();
+  });
+}
+
+// Like FindCheckedProcess. `is_selected` takes a process and its soft RLIMIT_LOCKS.
 std::optional<ThreadId> FindProcess(absl::FunctionRef<bool(ThreadId, uint64_t)> is_selected) {
   absl::flat_hash_set<ThreadId> examined_ids;
   for (int scan_index = 0; scan_index < kMaxScanCount; ++scan_index) {
@@ -82,7 +89,8 @@ std::optional<ThreadId> FindProcess(absl::FunctionRef<bool(ThreadId, uint64_t)> 
       const std::optional<uint64_t> limit = ReadLockLimit(id);
       if (limit && is_selected(id, *limit)) return id;
       if (limit) examined_ids.insert(id);
-      is_complete &= limit.has_value();
+      // `is_selected` may have read the files of a process that had ended.
+      is_complete &= limit.has_value() && !HasExited(id);
     }
     if (is_complete) return 0;
   }
@@ -104,9 +112,18 @@ bool MayBePinned(ThreadId thread_id, dev_t device_number) {
          HasPin(ReadProcessFile(thread_id, "mountinfo"), device_number);
 }
 
-std::optional<ThreadId> FindMarkedProcess(dev_t device_number) {
-  return FindProcess(
-      [&](ThreadId, uint64_t limit) { return IsCoveringMarker(limit, device_number); });
+bool NeedsCallerCheck(ThreadId thread_id, dev_t device_number) {
+  // A job loses its marker only after it is pinned, so the limit is read first.
+  const uint64_t limit = ReadLockLimit(thread_id).value_or(kUncheckedJobMarker);
+  if (IsCoveringMarker(limit, device_number)) return true;
+  if (limit == kUncheckedJobMarker || ReadFirstMountId(thread_id) == ReadFirstMountId(getpid()))
+    return false;
+  const std::string mount_info = ReadProcessFile(thread_id, "mountinfo");
+  return ReceivesMounts(mount_info) && HasPin(mount_info, device_number);
+}
+
+std::optional<ThreadId> FindCheckedProcess(dev_t device_number) {
+  return FindProcess([&](ThreadId id, uint64_t) { return NeedsCallerCheck(id, device_number); });
 }
 
 bool CanReachRunningJob(dev_t device_number) {
