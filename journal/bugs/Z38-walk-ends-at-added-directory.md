@@ -31,7 +31,7 @@ That left guesses, which 0.5.0 replaces with refusals.
 | A sleeping thread has left its walk. A sleep of 0.7 s in another FUSE file system returned wrong content. | It has not if its call has a path or is unreadable, or if an unlisted call sleeps uninterruptibly. |
 | An anonymous walk has ended after 200 ms without a request. | It gets `EIO` for a live symlink. `LinkGate` and its stages are deleted. |
 | A thread has advanced when a gate times out. | The switch fails after 30 s and is retried. |
-| Only the senders of a `GETATTR` can be at a directory. | After a cached permission check any thread can, so the gate waits for all. |
+| Only the senders of a `GETATTR` can be at a directory. | After a cached permission check any thread can. The gate waits for all that have ever sent a request for the live tree. Any other gets `ENOMEM` when it revalidates the added directory. |
 | An unidentified call or watch needs no restart. | It is restarted, and may see `ESTALE`. |
 
 A postponed switch and a refused symlink leave the mount healthy: otherwise one job could make a health check drain its node. The tag is
@@ -39,8 +39,7 @@ resolved during the wait, because it shares the switching thread.
 
 Assumptions that remain: 20 ms of CPU time end a walk; an unreadable process 1 is in no walk (it was unreadable even for root on the test
 machine, which would have ended caching for good); an unlisted call that sleeps interruptibly outside `filename_lookup` is in no walk; and
-an uninterruptible sleep that lasts while all other threads have advanced is not between a permission check and its lookup. Waiting for the
-last would let any hung NFS mount stop all switches. On Linux 6.19 to 7.1, anonymous callers still get 200 ms to store a reply.
+no thread is stalled between a permission check and its lookup for more than the 16 switches that a lookup compares. On Linux 6.19 to 7.1, anonymous callers still get 200 ms to store a reply.
 
 ## Failed attempts
 
@@ -52,6 +51,18 @@ wrong answer, and the change was undone.
 
 With that build, the script had 0 wrong results in 716 switches, against 211 without it.
 
+The first version of 0.5.0 waited for every runnable thread of the machine. That broke the bound on freshness: six fault runs at once failed
+it in CI, by switches of an estimated 3 s, after three runs had passed on the same machine. The difference between those runs was not found.
+A thread that sleeps in `vfork` for good delayed nothing (0.16 s per switch), but a load of 120 on 32 cores raised the median to 1.7 s. In one fault run
+on four cores, that wait was 45 of the switches' 50 s, and its last thread was often another daemon's. Waiting only for readers of the live tree took
+the median switch of that run from 0.40 s to 0.02 s (one run each, on a loaded machine). The refusal that replaces
+the wait is the first attempt above with `ENOMEM` in place of `ESTALE`: `fuse_dentry_revalidate` returns that error without invalidating the dentry.
+
+Accepting any interruptible sleep before the listing of pending requests, instead of one that spans it, was wrong. The thread may have been woken
+by its reply and then starved, while others sleep uninterruptibly on the same name: 35 of 500 starved readers then reached the refusal.
+
+In 20 switches with 25 new `SCHED_IDLE` processes each, which repeat `open` with `O_PATH` on a cached path, 1 call got `ENOMEM`, none succeeded, and a mount on the added directory stayed. 0.4.0 gave no wrong result in that run either.
+
 Holding the new walks at the added directory cannot work: an old walk would wait in the kernel for the held lookup of the same name.
 
 Replacing the switch by a mount flip or a root symlink gave 6 to 15 results of neither revision in 3,000 flips, because an absolute link
@@ -62,8 +73,7 @@ has had 20 ms of CPU time, which took 8 s for one starved process, and every pro
 
 ## Cost
 
-A switch that waits for all threads took 0.2 to 2 s at a load of 44 on 32 cores, beside compilers at niceness 10. So the `SCHED_IDLE`
-scenario of the tests runs alone. Until the old walks have ended, each path through the parent costs a request.
+A starved reader of the live tree postpones a switch. Until the old walks have ended, each path through the parent costs a request, and one through the added directory another.
 
 ## Tests
 

@@ -5,24 +5,37 @@
 #include "worker/vfs/walk/walk_tracker.h"
 
 namespace zenith {
+namespace {
+
+constexpr size_t kReaderPruneInterval = 4096;
+
+}  // namespace
 
 bool DirectoryGate::TryPass(ThreadId thread_id, const std::string& path,
                             absl::FunctionRef<bool()> try_send_reply) {
   if (has_waiting_writer_) return false;
   const ReaderLock reply_lock(reply_mutex_);
-  {
-    const MutexLock lock(mutex_);
-    passes_.erase(thread_id);
-  }
+  AddReader(thread_id);
+  MutexLock lock(mutex_);
+  passes_.erase(thread_id);
+  lock.unlock();
   const bool is_guarded = is_guarded_(path);
   if ((is_closed_ && is_guarded) || !try_send_reply()) return false;
-  if (is_guarded) AddPassedThreads({&thread_id, 1});
+  lock.lock();
+  if (is_guarded) passes_[thread_id] = {generation_};
   return true;
 }
 
-void DirectoryGate::AddPassedThreads(std::span<const ThreadId> thread_ids) {
+void DirectoryGate::AddReader(ThreadId thread_id) {
   const MutexLock lock(mutex_);
-  for (const ThreadId thread_id : thread_ids) passes_[thread_id] = {generation_};
+  if (reader_ids_.insert(thread_id).second && reader_ids_.size() % kReaderPruneInterval == 0)
+    absl::erase_if(reader_ids_, HasExited);
+}
+
+void DirectoryGate::MarkReadersPassed() {
+  const MutexLock lock(mutex_);
+  absl::erase_if(reader_ids_, HasExited);
+  for (const ThreadId thread_id : reader_ids_) passes_[thread_id] = {generation_};
 }
 
 void DirectoryGate::SetClosed(bool is_closed) {

@@ -7,7 +7,6 @@
 #include <atomic>
 #include <functional>
 #include <optional>
-#include <span>
 #include <string>
 
 #include "base/mutex.h"
@@ -33,14 +32,17 @@ class DirectoryGate {
   // `try_send_reply`, which does not overlap SetClosed.
   bool TryPass(ThreadId thread_id, const std::string& path,
                absl::FunctionRef<bool()> try_send_reply);
-  // Records that `thread_ids` may have passed a guarded directory without a request.
-  void AddPassedThreads(std::span<const ThreadId> thread_ids);
+  // Records that `thread_id` uses the live tree. TryPass does that too.
+  void AddReader(ThreadId thread_id);
+  // Assumes that each reader has passed a guarded directory without a request. Other threads are
+  // left to WalkGuard's refusal, so that a starved thread of another program delays no switch.
+  void MarkReadersPassed();
 
   void SetClosed(bool is_closed);
   // Returns a thread that passed a guarded directory before the last SetClosed and may not have
   // taken its next step, or nullopt. Call it repeatedly, from one thread.
   std::optional<ThreadId> FindBlockingThread();
-  // Opens the gate and forgets all threads.
+  // Opens the gate and forgets all passes.
   void Reset();
 
  private:
@@ -57,6 +59,7 @@ class DirectoryGate {
   Mutex mutex_;
   uint64_t generation_ ABSL_GUARDED_BY(mutex_) = 0;  // Counts the calls of SetClosed.
   absl::flat_hash_map<ThreadId, Pass> passes_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<ThreadId> reader_ids_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

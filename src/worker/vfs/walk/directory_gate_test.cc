@@ -42,6 +42,9 @@ TEST_F(DirectoryGateTest, WaitsForRunnableThreadThatPassedGuardedDirectory) {
     }
   });
   while (thread_id == 0) std::this_thread::yield();
+  gate_.MarkReadersPassed();  // The thread is no reader yet.
+  gate_.SetClosed(false);
+  EXPECT_EQ(gate_.FindBlockingThread(), std::nullopt);
   TryPass(thread_id, "other");
   gate_.SetClosed(false);
   EXPECT_EQ(gate_.FindBlockingThread(), std::nullopt);
@@ -49,7 +52,7 @@ TEST_F(DirectoryGateTest, WaitsForRunnableThreadThatPassedGuardedDirectory) {
     if (has_sent_request) {
       TryPass(thread_id, "guarded");
     } else {
-      gate_.AddPassedThreads(std::vector{thread_id.load()});
+      gate_.MarkReadersPassed();
     }
     gate_.SetClosed(false);
     const Duration cpu_time = ReadCpuTime(thread_id);

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "worker/vfs/tuning.h"
 #include "worker/vfs/walk/system_call.h"
@@ -62,6 +63,7 @@ WalkGuard::EntryChanges WalkGuard::FindChanges(const Node& node, std::string_vie
       // the parent has to restart that walk.
       if (MayHaveAddedSubdirectory(context_.client().GetMemoryReader(), old, entry))
         mark_change(changes.attribute_sequence);
+      if (IsDirectory(entry) && !IsDirectory(old)) mark_change(changes.addition_sequence);
       if (old && entry ? HaveSameAttributesAndContent(*old, *entry) : old == entry) continue;
     }
     mark_change(changes.attribute_sequence);
@@ -88,6 +90,7 @@ fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, cons
                               (may_cache_links_ || !entry.is_symlink() || !parent.is_live());
   } else if (changes.attribute_sequence != 0 || tracker_.IsRestartDirectory(result.id)) {
     result.may_cache_attributes = false;
+    result.may_cache_entry &= changes.addition_sequence == 0;
   }
   return context_.EncodeEntry(entry, key, result);
 }
@@ -99,6 +102,17 @@ void WalkGuard::RestartWalk(const Request& request) {
   tracker_.RecordReply(request, WalkTracker::Reply::kRestart);
   context_.channel().InvalidateAttributes(request.header().nodeid);
   context_.channel().SendError(request, ESTALE);
+}
+
+// Ends a walk that passed the permission check of `parent` before a switch, and now revalidates the
+// dentry of an added directory. It might end there without another request. ENOMEM is the only
+// error after which every kernel keeps that dentry, and thus the mounts below it.
+void WalkGuard::RefuseWalk(const Request& request, const Node& parent) {
+  LogWarning(
+      "thread {} gets ENOMEM, because it was stalled in {} throughout a switch that added {}",
+      request.header().pid, Quote("/" + parent.path), Quote(request.GetName()));
+  tracker_.RecordReply(request, WalkTracker::Reply::kFinal);
+  context_.channel().SendError(request, ENOMEM);
 }
 
 // Answers a request for a live directory that a switch has removed, given what is in its way now.
@@ -136,6 +150,8 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
         "a symlink of the live tree is refused to a process that the mount cannot see in /proc; "
         "run the mount in the host's PID namespace, or the program under `zenith run`");
   }
+  if (parent.is_live() && !IsAnonymousRequest(request.header()))
+    gate_.AddReader(request.header().pid);
   const std::string_view name = request.GetName();
   const NodeKey key = entry != nullptr ? ComputeChildKey(parent, *entry)
                                        : ComputeNegativeKey(JoinPath(parent.path, name));
@@ -145,6 +161,10 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
   if (tracker_.MayPrecede(request, changes.inode_sequence) &&
       !(IsDirectory(entry.get()) && context_.table().FindNode(key) != 0)) {
     RestartWalk(request);
+    return true;
+  }
+  if (tracker_.HasNoReplySince(request, changes.addition_sequence)) {
+    RefuseWalk(request, parent);
     return true;
   }
   const bool is_final = entry == nullptr || entry->is_file();
@@ -291,9 +311,8 @@ Status WalkGuard::CommitSwitch(const Revision& next, const SwitchPlan& plan,
   };
   if ((plan.affects_walks || table.HasUnlistedPathNode() || HasOldWalks()) &&
       std::ranges::any_of(plan.changed_directory_ids, is_guarded)) {
-    // Until the plan was applied, any thread could pass a link and a directory without a request.
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<ThreadId> thread_ids, ListThreads());
-    gate_.AddPassedThreads(thread_ids);
+    // Until the plan was applied, a thread could pass a link and a directory without a request.
+    gate_.MarkReadersPassed();
   }
   const auto commit = [&] {
     return table.CommitSwitch(next, plan.invalidated_ids, plan.changed_directory_ids) ||

@@ -81,8 +81,9 @@ class WalkGuard {
   // precedes such a switch.
   struct EntryChanges {
     uint32_t inode_sequence = 0;  // The name may have led to another inode, or to none.
-    uint32_t attribute_sequence =
-        0;  // That, or the directory got new attributes or a subdirectory.
+    // That, or the directory got new attributes or a subdirectory.
+    uint32_t attribute_sequence = 0;
+    uint32_t addition_sequence = 0;  // The entry is a directory, and provably was none before.
   };
 
   TreeView GetMemoryTree(const Revision& revision) const;
@@ -92,6 +93,7 @@ class WalkGuard {
   fuse_entry_out AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
                            const EntryChanges& changes);
   void RestartWalk(const Request& request);
+  void RefuseWalk(const Request& request, const Node& parent);
   void SendRemovedDirectoryError(const Request& request, const EntryPtr& obstacle);
   void SendDirectoryAttributes(const Request& request, const Node& node, const Entry& directory,
                                bool may_cache);

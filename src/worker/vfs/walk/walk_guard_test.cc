@@ -173,6 +173,19 @@ TEST_F(WalkGuardTest, StalledUnlistedCallDoesNotEndAtAnAddedDirectory) {
             "EROFS");
 }
 
+TEST_F(WalkGuardTest, AddedDirectoryIsRevalidatedWhileAnOldWalkExists) {
+  Mount(AddUnchangedDirectory({{"current", "->blue"}}));
+  const auto action = [&] {
+    SwitchTo(AddUnchangedDirectory({{"current", "->green"}, {"blue/added/", ""}}));
+    const FileDescriptor parent = OpenPath("blue");
+    const FileDescriptor added = OpenPath("blue/added");
+    const auto lookup_count = GetRequestCount("lookup");
+    EXPECT_TRUE(FileDescriptor(openat(parent.get(), "added", O_PATH | O_CLOEXEC)).is_valid());
+    EXPECT_GT(GetRequestCount("lookup"), lookup_count);
+  };
+  EXPECT_EQ(RunStalledWalk([&] { return GetMtime(kStalledPath + "added"); }, action), "ENOENT");
+}
+
 TEST_F(WalkGuardTest, BlockedOpenOfFifoIsNoWalk) {
   if (TryRunTestInPidNamespace()) return;
   if (ReadProcessFile(getpid(), "stack").empty()) GTEST_SKIP() << "needs /proc/PID/stack";

@@ -81,6 +81,14 @@ bool WalkTracker::MayPrecede(const Request& request, uint32_t sequence) {
   return walk != nullptr && walk->first_sequence < sequence;
 }
 
+bool WalkTracker::HasNoReplySince(const Request& request, uint32_t sequence) {
+  if (sequence <= oldest_sequence_) return false;
+  const MutexLock lock(mutex_);
+  const Walk* walk = FindWalk(request);
+  return walk != nullptr && std::max(walk->first_sequence, walk->last_sequence) < sequence &&
+         !walk->is_restarted;
+}
+
 void WalkTracker::RecordReply(const Request& request, Reply reply) {
   if (!is_active_ && reply != Reply::kRestart) return;
   const fuse_in_header& header = request.header();

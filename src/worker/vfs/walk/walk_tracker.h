@@ -64,6 +64,8 @@ class WalkTracker {
   void ObserveRequest(const Request& request);
   // Returns true if the walk that sent `request` may have begun before `sequence`.
   bool MayPrecede(const Request& request, uint32_t sequence);
+  // Like MayPrecede, but also requires that the walk got no reply since the switch to `sequence`.
+  bool HasNoReplySince(const Request& request, uint32_t sequence);
 
   enum class Reply {
     kIntermediate,  // The walk may continue.

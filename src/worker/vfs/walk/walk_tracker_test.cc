@@ -34,14 +34,19 @@ class WalkTrackerTest : public testing::Test {
     });
   }
 
+  // The result is valid until the next call.
+  Request MakeRequest(uint32_t opcode) {
+    header_ = {.opcode = opcode,
+               .unique = header_.unique + 2,
+               .nodeid = kRootNodeId,
+               .uid = geteuid(),
+               .pid = kThreadId};
+    return Request(GetStructureBytes(header_));
+  }
+
   // Handles a request for an entry that the last switch changed. Returns true if it gets ESTALE.
   bool IsRestarted(uint32_t opcode, Reply normal_reply) {
-    const fuse_in_header header = {.opcode = opcode,
-                                   .unique = unique_ += 2,
-                                   .nodeid = kRootNodeId,
-                                   .uid = geteuid(),
-                                   .pid = kThreadId};
-    const Request request(GetStructureBytes(header));
+    const Request request = MakeRequest(opcode);
     tracker_->ObserveRequest(request);
     const bool is_old = tracker_->MayPrecede(request, table_->GetSequence());
     tracker_->RecordReply(request, is_old ? Reply::kRestart : normal_reply);
@@ -62,8 +67,21 @@ class WalkTrackerTest : public testing::Test {
   SharedStateFile state_file_ = SharedStateFile::Create().value();
   std::optional<InodeTable> table_;
   std::optional<WalkTracker> tracker_;
-  uint64_t unique_ = 0;
+  fuse_in_header header_ = {};
 };
+
+TEST_F(WalkTrackerTest, OnlyFirstRequestOfOldWalkHasNoReplySinceTheSwitch) {
+  const auto has_no_reply = [this] {
+    return tracker_->HasNoReplySince(MakeRequest(FUSE_LOOKUP), table_->GetSequence());
+  };
+  EXPECT_TRUE(has_no_reply());
+  tracker_->RecordReply(MakeRequest(FUSE_GETATTR), Reply::kIntermediate);
+  EXPECT_FALSE(has_no_reply());
+  ASSERT_TRUE(TrySwitch());
+  EXPECT_TRUE(has_no_reply());
+  EXPECT_TRUE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  EXPECT_FALSE(has_no_reply());
+}
 
 TEST_F(WalkTrackerTest, WalkIsRestartedExactlyOnceThoughTheDaemonRestartsAtEachStep) {
   RestartDaemon();
