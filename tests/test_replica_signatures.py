@@ -79,8 +79,80 @@ def test_one_replica_cannot_answer_for_another(cluster):
             replica.kill()
         revision = publish_unconfirmed(cluster, "first")
         wait_until(lambda: [peer["revision"] for peer in get_status(origin)["replicas"]]
-                   == [revision, None, revision])
+                   == [None, None, revision])
         assert origin.get_metric("zenith_origin_confirmed_revision") < revision
+
+
+@pytest.mark.parametrize("restarts_origin", [False, True])
+def test_mirror_with_the_replica_key_confirms_only_with_the_url_option(cluster, restarts_origin):
+    with start_relayed_group(cluster) as relay:
+        mirror = cluster.start_replica()
+        mirror.wait_for_revision(publish(cluster, "first"))
+        relay.target_port = mirror.port
+        cluster.replicas[0].kill()
+        if restarts_origin:
+            wait_for_problem(cluster.origin.restart(), f"--url {relay.url}")
+            assert_publish_is_refused(cluster)
+        else:
+            wait_for_replica_problem(cluster.origin, f"--url {relay.url}")
+            publish_unconfirmed(cluster, "second")
+        mirror.arguments += ["--url", relay.url + "/"]
+        mirror.restart()
+        wait_until(lambda: get_status(mirror)["epoch"], "the origin's offer")
+        cluster.origin.restart()
+        publish(cluster, "second")
+
+
+def test_origin_that_lost_its_disk_recovers_from_no_mirror_at_the_url_of_a_replica(cluster):
+    ports = [find_free_port() for _ in range(2)]
+    with FaultRelay(ports[0]) as relay:
+        origin = cluster.origin = create_origin(
+            cluster, [relay.url, f"http://127.0.0.1:{ports[1]}"]).start()
+        holder, lagging_replica = (cluster.start_replica(port=port) for port in ports)
+        wait_for_voters(cluster.replicas)
+        wait_until(lambda: relay.url in get_status(lagging_replica)["replica_names"])
+        mirror = cluster.start_replica()
+        mirror.wait_for_revision(publish(cluster, "first"))
+        for server in (mirror, lagging_replica):
+            server.kill()
+        publish(cluster, "second")
+        destroy_disk(origin)
+        holder.kill()
+        relay.target_port = mirror.port
+        for server in (mirror, lagging_replica, origin):
+            server.start()
+        wait_for_problem(origin, f"--url {relay.url}")
+        assert_publish_is_refused(cluster)
+        relay.target_port = holder.start().port
+        publish(cluster, "third")
+        assert_converges(cluster, ["first", "second", "third"])
+
+
+def test_replica_that_keeps_its_directory_may_change_its_address(cluster):
+    with start_relayed_group(cluster) as relay:
+        (replica,) = cluster.replicas
+        replica.stop()
+        cluster.replicas[0] = Server("replica", replica.directory, [
+            "--trust", cluster.trust_key, "--upstream", cluster.origin.url]).start()
+        relay.target_port = cluster.replicas[0].port
+        publish(cluster, "first")
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("remedy", ["--replica-key", "--allow-unverified-replicas"])
+def test_origin_that_lost_its_disk_and_the_replica_key_requires_signatures(cluster, disk, remedy):
+    start_group(cluster, 1)
+    origin = cluster.origin
+    publish(cluster, "first")
+    origin.stop()
+    save_disk(origin)() if disk == "old" else destroy_disk(origin)
+    key_path = (cluster.keys / "replica.pub").rename(cluster.directory / "replica.pub")
+    for _ in range(2):
+        wait_for_problem(origin.restart(), "has no key")
+        assert_publish_is_refused(cluster)
+    origin.arguments.append(f"{remedy}={key_path}" if remedy == "--replica-key" else remedy)
+    origin.restart()
+    publish(cluster, "second")
 
 
 @pytest.mark.parametrize("file_name, problem",

@@ -34,6 +34,9 @@ StatusOr<std::optional<PrivateKey>> LoadReplicaKey(const KeyPaths& paths,
 
 Status RunReplica(ReplicaOptions options, const KeyPaths& paths) {
   ZENITH_ASSIGN_OR_RETURN(options.replica_key, LoadReplicaKey(paths, options.directory));
+  if (!options.url.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(options.url, NormalizeUrl(options.url));
+  }
   ZENITH_RETURN_IF_ERROR(PrepareServerProcess());
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<ReplicaServer> server,
                           ReplicaServer::Start(options));
@@ -56,6 +59,12 @@ void DefineReplicaCommand(Command& command) {
       .AddOption("--replica-key", paths->replica_key,
                  "Private key that signs confirmations (default: replica.key beside --trust)")
       .SetValueName("FILE")
+      .RejectEmptyValue();
+  command
+      .AddOption(
+          "--url", options->url,
+          "The origin's --replica for this replica; needed if another machine confirmed there")
+      .SetValueName("URL")
       .RejectEmptyValue();
   AddUrlListOption(command, "--upstream", options->upstream_urls,
                    "Origin, replica or static copy to follow")

@@ -34,7 +34,7 @@ std::optional<uint64_t> Recovery::GetHeadRevision() const {
 
 StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists, StatusRequest request,
                                        const QuorumRule& rule) {
-  request.signature_policy = options_.signature_policy;
+  request.signature_policy = dependencies_.authenticator.GetPolicy();
   const auto is_sufficient = [&](std::span<const NodeResponse> responses) {
     return HasQuorumInEach(lists, responses, rule);
   };
@@ -48,6 +48,7 @@ StatusQueryResult Recovery::QueryLists(std::span<const ReplicaUrls> lists, Statu
     query.errors.push_back(fmt::format("{}: the node is no replica", response.url));
     return true;
   });
+  dependencies_.authenticator.RejectImpostors(query);
   for (const NodeResponse& response : query.responses) {
     answered_instances_.insert(response.status.instance);
   }

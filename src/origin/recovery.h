@@ -36,6 +36,7 @@ class Recovery {
     std::function<StatusOr<std::string>(const EpochOffer&)> sign_offer;
     std::stop_token stop_token;
     ConfirmedRevision& confirmed_revision;
+    ReplicaAuthenticator& authenticator;
   };
 
   struct Options {
@@ -43,7 +44,6 @@ class Recovery {
     bool is_forced = false;  // Whichever replicas answer count as enough.
     bool allows_replica_removal = false;
     uint64_t failed_revision = 0;  // The number of a failed commit. The new epoch starts above it.
-    StatusSignaturePolicy signature_policy;
   };
 
   Recovery(Dependencies dependencies, Options options);

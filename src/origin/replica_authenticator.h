@@ -1,4 +1,4 @@
-// Decides whether the origin requires signed statuses from its replicas. See docs/replication.md.
+// Decides which statuses the origin accepts as those of its replicas. See docs/replication.md.
 #pragma once
 
 #include <atomic>
@@ -7,7 +7,8 @@
 
 #include "base/mutex.h"
 #include "origin/replication.h"
-#include "replica/status_signature.h"
+#include "replica/replica_names.h"
+#include "replica/status_query.h"
 
 namespace zenith {
 
@@ -20,17 +21,27 @@ class ReplicaAuthenticator {
 
   StatusSignaturePolicy GetPolicy() const;
 
-  // Records the latest status of the confirming replica at `url`. Fails if it must be ignored.
-  Status RecordStatus(const std::string& url, bool is_signed);
+  // Records the latest status of the confirming replica at `url`, and binds an unbound `url` to its
+  // name. Fails if the status must be ignored.
+  Status RecordStatus(const std::string& url, const NodeStatus& status);
+
+  // For recovery. Learns the bindings that the responses of `query` report, and then moves each
+  // response that contradicts a binding to the errors.
+  void RejectImpostors(StatusQueryResult& query);
+  // Deletes the bindings of the URLs that are no longer listed.
+  void RemoveUnlistedNames();
+  ReplicaNames GetNames() const { return names_.GetNames(); }
 
   // Names the replicas whose unsigned statuses are accepted. Empty if there is none.
   std::string GetWarning() const;
 
  private:
   void RequireSignatures();
+  Status CheckName(const std::string& url, const NodeStatus& status) const;
 
   const Repository& repository_;
   const ReplicationOptions& options_;
+  ReplicaNameStore names_;
   std::atomic<bool> is_required_;
   std::atomic<bool> needs_marker_write_;
   mutable Mutex mutex_;

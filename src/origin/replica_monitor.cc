@@ -265,8 +265,8 @@ void ReplicaMonitor::UpdateQuorums() {
     const auto serves_revision = [&](const NodeStatus& status) {
       mutex_.AssumeHeld();
       // A `status.revision` of ComputeNextRevision() or more was never issued, so it is forged.
-      return status.is_voter && status.is_serving && status.revision >= revision &&
-             status.revision < ComputeNextRevision();
+      return status.is_voter && status.is_serving && HoldsNames(status) &&
+             status.revision >= revision && status.revision < ComputeNextRevision();
     };
     if (confirmed_revision_ < revision && CountReplicas(serves_revision) >= quorum) {
       confirmed_revision_ = revision;
@@ -313,6 +313,10 @@ void ReplicaMonitor::RecordStatus(Replica& replica, StatusOr<NodeStatus> status)
   UpdateQuorums();
 }
 
+bool ReplicaMonitor::HoldsNames(const NodeStatus& status) const {
+  return !status.is_signed || status.replica_names == authenticator_.GetNames();
+}
+
 bool ReplicaMonitor::CanAdmit(const Replica& replica) const {
   // A replica that serves has established by itself that it holds every confirmed revision.
   return replica.status && replica.status->revision >= replica.admission_revision &&
@@ -324,7 +328,8 @@ bool ReplicaMonitor::NeedsOffer(const Replica& replica) const {
   if (!replica.status) return false;
   const std::optional<Epoch>& stored = replica.status->epoch;
   if (stored && !CanReplaceEpoch(*stored, epoch_)) return false;
-  return stored != epoch_ || (!replica.status->is_voter && CanAdmit(replica));
+  return stored != epoch_ || !HoldsNames(*replica.status) ||
+         (!replica.status->is_voter && CanAdmit(replica));
 }
 
 bool ReplicaMonitor::IsLagging(const Replica& replica) const {
@@ -349,7 +354,7 @@ StatusOr<NodeStatus> ReplicaMonitor::ExchangeStatus(const Replica& replica,
   }
   ZENITH_ASSIGN_OR_RETURN(NodeStatus status,
                           FetchNodeStatus(http_, replica.url, request, stop_token));
-  ZENITH_RETURN_IF_ERROR(authenticator_.RecordStatus(replica.url, status.is_signed));
+  ZENITH_RETURN_IF_ERROR(authenticator_.RecordStatus(replica.url, status));
   return status;
 }
 

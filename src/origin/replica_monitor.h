@@ -102,6 +102,8 @@ class ReplicaMonitor {
   // other origin had taken over by `time`.
   bool HasQuorumSince(MonotonicTime time) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasConfirmation(uint64_t revision) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // An origin that loses its disk learns from the replicas which servers have confirmed.
+  bool HoldsNames(const NodeStatus& status) const;
   bool CanAdmit(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool NeedsOffer(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool IsLagging(const Replica& replica) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

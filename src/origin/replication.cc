@@ -221,7 +221,8 @@ class ReplicationImpl final : public Replication {
     return SignOffer({epoch, options_.replica_urls, admitted_instance});
   }
 
-  StatusOr<std::string> SignOffer(const EpochOffer& offer) const {
+  StatusOr<std::string> SignOffer(EpochOffer offer) const {
+    offer.replica_names = authenticator_.GetNames();
     const auto head = repository_.GetHead();
     for (const PrivateKey& key : options_.get_signing_keys()) {
       if (!head->key_list.HasSigningKey(key.public_key())) continue;
@@ -244,11 +245,11 @@ class ReplicationImpl final : public Replication {
 
   // Returns false after a stop.
   bool Recover() {
-    Recovery recovery(
-        {repository_, synchronizer_, epochs_, *http_,
-         std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_, confirmed_revision_},
-        {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
-         options_.allow_replica_removal, failed_revision_, authenticator_.GetPolicy()});
+    Recovery recovery({repository_, synchronizer_, epochs_, *http_,
+                       std::bind_front(&ReplicationImpl::SignOffer, this), stop_token_,
+                       confirmed_revision_, authenticator_},
+                      {options_.replica_urls, options_.force_recovery && revision_before_loss_ == 0,
+                       options_.allow_replica_removal, failed_revision_});
     LogThrottle log_throttle;
     do {
       const MonotonicTime start_time = GetMonotonicTime();
@@ -256,6 +257,7 @@ class ReplicationImpl final : public Replication {
       if (stop_token_.stop_requested()) break;
       const auto head = repository_.GetHead();
       if (result.ok()) {
+        authenticator_.RemoveUnlistedNames();
         monitor_.Start(result->epoch, *head, result->first_confirmable_revision, start_time,
                        result->answered_instances);
         BecomeReady();

@@ -133,6 +133,7 @@ StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repo
   const std::shared_ptr<const RepositoryHead> head = repository.GetHead();
   nlohmann::json payload = EncodeRecord(offer);
   payload["admitted_instance"] = offer.admitted_instance;
+  if (!offer.replica_names.empty()) payload["replica_names"] = offer.replica_names;
   payload["manifest"] = head->text;
   AddRepositoryIdentity(head->identity, payload);
   ZENITH_ASSIGN_OR_RETURN(payload["key_lists"],
@@ -158,6 +159,7 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
     offer.key_list = manifest.key_list.hash;
     if (!offer.repository) offer.repository = RepositoryIdentity{manifest.repository_name};
     offer.admitted_instance = payload.at("admitted_instance").get<std::string>();
+    offer.replica_names = payload.value("replica_names", ReplicaNames());
     return offer;
   };
   return DecodeJson<EpochOffer>("epoch offer", envelope.payload, verify, kMaxOfferValueCount);

@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "base/signing.h"
 #include "replica/epoch_history.h"
+#include "replica/replica_names.h"
 #include "replica/repository.h"
 
 namespace zenith {
@@ -28,6 +29,7 @@ struct EpochOffer {
   std::optional<Hash> key_list;           // See EpochHistory. VerifyEpochOffer and Store set it.
   // Names the repository of a replica without a manifest. VerifyEpochOffer sets it.
   std::optional<RepositoryIdentity> repository;
+  ReplicaNames replica_names;  // Not part of the record.
 };
 
 // Includes the manifest and key list of `repository`, so that an empty replica can verify it, and

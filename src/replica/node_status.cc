@@ -26,6 +26,8 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   value.at("serving").get_to(status.is_serving);
   value.at("voter").get_to(status.is_voter);
   value.at("problem").get_to(status.error);
+  status.name = value.value("name", "");
+  status.replica_names = value.value("replica_names", status.replica_names);
   status.is_stale = value.value("stale", false);
   status.is_epoch_unverified = value.value("unverified_epoch", status.is_stale);
   if (!value.at("epoch").is_null()) status.epoch = DecodeEpoch(value.at("epoch"));
@@ -74,6 +76,8 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   if (status.epoch_key_list) value["epoch_key_list"] = status.epoch_key_list->ToHex();
   AddRepositoryIdentity(status.repository, value);
   if (!status.warning.empty()) value["warning"] = status.warning;
+  if (!status.name.empty()) value["name"] = status.name;
+  if (!status.replica_names.empty()) value["replica_names"] = status.replica_names;
   if (status.is_stale) value["stale"] = true;
   if (status.is_epoch_unverified) value["unverified_epoch"] = true;
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();

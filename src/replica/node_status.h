@@ -1,6 +1,7 @@
 // What an origin or a replica reports at URL/status.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,6 +36,8 @@ struct NodeStatus {
   std::optional<Epoch> epoch;
   std::optional<Hash> epoch_key_list;     // Of a replica. See EpochHistory.
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
+  std::string name;                       // Of a replica: its --url, or its host name and port.
+  std::map<std::string, std::string> replica_names;  // See ReplicaNames.
 
   bool is_serving = false;             // It answers requests for the manifest.
   bool is_voter = false;               // An origin has found this replica process up to date.

@@ -124,7 +124,9 @@ class ReplicaServerImpl final : public ReplicaServer {
     // An origin that has just recovered has a new timestamp, and perhaps a new manifest.
     if (is_accepted && is_new && offer.epoch.IsEstablished()) follower_.RequestPoll();
     if (is_accepted && membership_.IsAdmitted()) NotifyProgress();
-    return OkStatus();
+    if (!is_accepted) return OkStatus();
+    StoreDefaultReplicaName(*repository_, default_name_).IgnoreError();
+    return replica_names_.UpdateNames([&](ReplicaNames& names) { names = offer.replica_names; });
   }
 
   void AddStatus(NodeStatus& status) const {
@@ -142,6 +144,8 @@ class ReplicaServerImpl final : public ReplicaServer {
     FollowerProgress progress = follower_.GetProgress();
     status.lag_seconds = ToSeconds(progress.lag);
     status.peers = std::move(progress.upstreams);
+    status.replica_names = replica_names_.GetNames();
+    status.name = options_.url.empty() ? default_name_ : options_.url;
   }
 
   Status GetCatchUpStatus() const {
@@ -319,6 +323,8 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::atomic<bool> is_stale_ =
       repository_->IsRestoredCopy() || HasMarker(*repository_, kFirstSyncMarker);
+  const std::string default_name_ =
+      LoadDefaultReplicaName(*repository_, is_stale_, options_.listen_address.port);
   std::atomic<bool> has_reduced_head_ = HasMarker(*repository_, kReducedHeadMarker);
   std::atomic<bool> is_store_checked_ = false;
 
@@ -329,6 +335,7 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   EpochStore epochs_{repository_.get()};
+  ReplicaNameStore replica_names_{repository_.get()};
   Membership membership_{repository_.get(), &epochs_, is_stale_};
   UpstreamList upstreams_{repository_.get(), options_.upstream_urls, options_.trusted_root};
   Synchronizer synchronizer_{

@@ -18,7 +18,8 @@ struct ReplicaOptions {
   std::string directory;
   HostPort listen_address{"127.0.0.1", 0};
   PublicKey trusted_root;
-  std::optional<PrivateKey> replica_key;   // Signs the status. A mirror needs none.
+  std::optional<PrivateKey> replica_key;  // Signs the status. A mirror needs none.
+  std::string url;  // Normalized. If not empty, the origin's --replica option for this replica.
   std::vector<std::string> upstream_urls;  // Normalized. At least one.
   bool follows_published_replicas = true;  // Applies to a mirror only.
   Duration sync_interval = std::chrono::seconds(10);
