@@ -1,7 +1,5 @@
 #include "publish/origin_authenticator.h"
 
-#include <cstdio>
-#include <mutex>
 #include <set>
 
 #include "base/file_system.h"
@@ -11,12 +9,6 @@
 
 namespace zenith {
 namespace {
-
-// A command may begin several sessions.
-void WarnOnce(const std::string& message) {
-  static std::once_flag flag;
-  std::call_once(flag, [&] { (void)std::fputs(("warning: " + message + "\n").c_str(), stderr); });
-}
 
 StatusOr<std::string> FindRecordPath(const std::string& url, const PublicKey& publisher) {
   ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory("zenith-publisher"));
@@ -158,12 +150,8 @@ void OriginAuthenticator::SaveRecord(const std::string& key_list) {
   record_ = key_list;
   if (const StatusOr<KeyList> list = DecodeKeyList(record_); list.ok()) keys.insert(list->root_key);
   if (!options_.persists_record) return;
-  Status status;
-  for (const PublicKey& key : keys) status.Update(WriteRecordFile(url_, key, record_));
-  if (status.ok() || options_.trusted_root || PublicKey::Load(options_.default_root_path).ok())
-    return;
-  WarnOnce(fmt::format("cannot record the origin's keys: {}; give --trust to verify the origin",
-                       GetMessage(status)));
+  // The session is verified already, and a later one that cannot verify the origin is refused.
+  for (const PublicKey& key : keys) WriteRecordFile(url_, key, record_).IgnoreError();
 }
 
 }  // namespace zenith
