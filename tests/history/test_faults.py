@@ -1,12 +1,15 @@
 """The short fault run: every fault kind once on every role, with the whole history checked."""
 
 import os
+import threading
 
 import pytest
 
 from .checker import check_history
+from .commands import HANG_TIMEOUT_S
 from .driver import Driver, RunOptions
 from .events import Fault, load_history
+from .nodes import Node
 from .schedule import PlannedFault, generate_rounds, list_fault_cases
 
 SEED = 1
@@ -34,6 +37,15 @@ def test_promises_hold_under_every_fault_on_every_role(tmp_path):
 def test_promises_hold_when_most_replicas_lose_their_disks(tmp_path, monkeypatch):
     faults = [PlannedFault(f"replica-{index}", "empty_disk", 0, 4, SEED) for index in range(2)]
     monkeypatch.setattr("history.driver.generate_rounds", lambda *_: iter([faults]))
+    barrier, erase_disk = threading.Barrier(len(faults)), Node.erase_disk
+
+    def erase_disks_together(node):
+        """No replica starts again before all of `faults` have lost their disks."""
+        erase_disk(node)
+        if node.role == "replica":
+            barrier.wait(HANG_TIMEOUT_S)
+
+    monkeypatch.setattr(Node, "erase_disk", erase_disks_together)
     directory = tmp_path / "run"
     Driver(RunOptions(SEED, directory, fault_count=len(faults))).run()
     history = load_history(directory.glob("*.jsonl"))
