@@ -55,6 +55,11 @@ def mount(cluster):
     cluster.origin.send_signal(signal.SIGCONT)
 
 
+def require_asynchronous_read_ahead(mount):
+    if "can deadlock in asynchronous read-ahead" in mount.read_log():
+        pytest.skip("read-ahead is synchronous on this kernel")
+
+
 def assert_other_user_is_served(mount, *options):
     path = mount.path / "app/cached"
     assert run_zenith("run", mount.path, *options, "--", "cat", path).stdout == "content" * 5000
@@ -90,6 +95,7 @@ def test_unknown_names_delay_no_other_user_and_are_dropped_with_their_callers(mo
 @pytest.mark.sanitizers
 @pytest.mark.parametrize("page_count", [1, 2])
 def test_read_ahead_in_an_outage_delays_no_other_user_and_fails_no_read(cluster, mount, page_count):
+    require_asynchronous_read_ahead(mount)
     cluster.origin.send_signal(signal.SIGSTOP)
     advise = (
         f"file = open('large/file'); size = 4096 * {page_count}\n"
@@ -105,6 +111,7 @@ def test_read_ahead_in_an_outage_delays_no_other_user_and_fails_no_read(cluster,
 
 
 def test_read_ahead_of_two_users_in_an_outage_delays_no_third(cluster, mount):
+    require_asynchronous_read_ahead(mount)
     cluster.origin.send_signal(signal.SIGSTOP)
     with contextlib.ExitStack() as stack:
         for index in range(2):

@@ -134,8 +134,12 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   if (!floor.ok())
     LogWarning("after a loss of its cache, this mount may go back: {}", floor.status());
   options.client.floor = floor.ok() ? floor->get() : nullptr;
-  options.server.answers_open_requests =
-      CanReclaimDeadlock(GetKernelRelease(), prctl(PR_GET_IO_FLUSHER, 0L, 0L, 0L, 0L) == 1);
+  // An earlier daemon may have allowed asynchronous reads. If it has declined OPEN, none arrives.
+  if (CanReclaimDeadlock(GetKernelRelease(), prctl(PR_GET_IO_FLUSHER, 0L, 0L, 0L, 0L) == 1)) {
+    options.server.reclaim_guard =
+        process.state().has_started ? ReclaimGuard::kOpenRequests : ReclaimGuard::kSynchronousReads;
+    LogInfo("this kernel can deadlock in asynchronous read-ahead; the mount avoids that");
+  }
   ZENITH_RETURN_IF_ERROR(DelegatePrivileges(identity, options));
   const ThreadShortageHandler shortage_handler([&process] { process.FailFirstStart(); });
   process.RetryTaskStart(StartThreadShortageMonitor);

@@ -31,7 +31,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                        &state->checks_callers),
       control_(&context_, &switcher_, &policy_, &pinned_trees_, MakeControlHooks()),
       dispatcher_(&context_, &walks_, &pinned_trees_, &live_tree_guard_, &control_,
-                  options_.answers_open_requests, [this] { CheckInodeCount(); }),
+                  options_.reclaim_guard, [this] { CheckInodeCount(); }),
       loop_(context_.channel(), context_.preloader(), &state->journal, options_.max_poll_time,
             *client, dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),

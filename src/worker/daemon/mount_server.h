@@ -10,6 +10,7 @@
 #include "worker/daemon/request_loop.h"
 #include "worker/daemon/root_shard_loader.h"
 #include "worker/daemon/shared_state.h"
+#include "worker/fuse/memory_reclaim.h"
 #include "worker/vfs/inode_limit.h"
 
 namespace zenith {
@@ -24,7 +25,7 @@ struct MountServerOptions {
   bool allows_other_users = true;                           // The kernel's allow_other.
   bool may_have_anonymous_callers = false;                  // See MayHaveAnonymousCallers.
   bool fail_pending_requests = false;                       // See RequestLoop::Start.
-  bool answers_open_requests = false;                       // See CanReclaimDeadlock.
+  ReclaimGuard reclaim_guard = ReclaimGuard::kNone;         // See CanReclaimDeadlock.
   int clone_descriptor = -1;                                // See Channel.
   // Beyond this, the kernel is made to drop unused inodes. By itself it does so only when the
   // cgroups of the jobs, which are charged for its part of them, are short of memory.

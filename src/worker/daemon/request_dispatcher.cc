@@ -22,7 +22,8 @@ constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
 constexpr uint32_t kBlockBytes = 4096;
 
-fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer) {
+fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer,
+                            ReclaimGuard reclaim_guard) {
   fuse_init_out reply = {};
   reply.major = FUSE_KERNEL_VERSION;
   reply.minor = kProtocolMinorVersion;
@@ -30,6 +31,7 @@ fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* obs
   reply.flags = offer.flags & (FUSE_ASYNC_READ | FUSE_DO_READDIRPLUS | FUSE_READDIRPLUS_AUTO |
                                FUSE_PARALLEL_DIROPS | FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS |
                                FUSE_EXPLICIT_INVAL_DATA);
+  if (reclaim_guard == ReclaimGuard::kSynchronousReads) reply.flags &= ~FUSE_ASYNC_READ;
   reply.max_background = kMaxBackgroundRequestCount;
   reply.congestion_threshold = kMaxBackgroundRequestCount;
   // The minimum, so that every request fits a receive buffer of the journal.
@@ -158,11 +160,13 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
       return true;
     case FUSE_INIT:
       context_.channel().SendReply(
-          request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>(),
-                                                   context_.client().GetAccessObserver())));
+          request,
+          GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>(),
+                                          context_.client().GetAccessObserver(), reclaim_guard_)));
       return true;
     case FUSE_OPEN:
-      if (const fuse_open_out reply = {.open_flags = FOPEN_KEEP_CACHE}; answers_open_requests_) {
+      if (const fuse_open_out reply = {.open_flags = FOPEN_KEEP_CACHE};
+          reclaim_guard_ == ReclaimGuard::kOpenRequests) {
         context_.channel().SendReply(request, GetStructureBytes(reply));
       } else {
         context_.channel().SendError(request, ENOSYS);

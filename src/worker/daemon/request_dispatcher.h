@@ -1,6 +1,7 @@
 #pragma once
 
 #include "worker/daemon/control_server.h"
+#include "worker/fuse/memory_reclaim.h"
 #include "worker/fuse/pending_requests.h"
 #include "worker/vfs/directory_lister.h"
 #include "worker/vfs/live_tree_guard.h"
@@ -16,13 +17,13 @@ class RequestDispatcher final : public RequestHandler {
   // `check_inode_count` is called after every few requests, and must not block.
   RequestDispatcher(MountContext* context, WalkGuard* walks, PinnedTrees* pinned_trees,
                     LiveTreeGuard* live_tree_guard, ControlServer* control,
-                    bool answers_open_requests, std::function<void()> check_inode_count)
+                    ReclaimGuard reclaim_guard, std::function<void()> check_inode_count)
       : context_(*context),
         walks_(*walks),
         pinned_trees_(*pinned_trees),
         live_tree_guard_(*live_tree_guard),
         control_(*control),
-        answers_open_requests_(answers_open_requests),
+        reclaim_guard_(reclaim_guard),
         check_inode_count_(std::move(check_inode_count)),
         lister_(context, walks) {}
 
@@ -53,7 +54,7 @@ class RequestDispatcher final : public RequestHandler {
   PinnedTrees& pinned_trees_;
   LiveTreeGuard& live_tree_guard_;
   ControlServer& control_;
-  const bool answers_open_requests_;
+  const ReclaimGuard reclaim_guard_;
   const std::function<void()> check_inode_count_;
   DirectoryLister lister_;
   std::atomic<pid_t> file_holder_pid_ = 0;
