@@ -126,6 +126,22 @@ StatusOr<bool> TreeReader::VisitListing(const Listing& listing, uint64_t first_i
   return true;
 }
 
+void TreeReader::RequestShards(const Listing& listing, uint64_t begin_index,
+                               uint64_t end_index) const {
+  for (const Shard& shard : listing.shards()) {
+    if (end_index == 0) return;
+    if (begin_index < shard.name_count) {
+      if (shard.level == 0) {
+        if (!IsCached(shard.catalog)) loader_(shard.catalog).IgnoreError();
+      } else if (const StatusOr<ListingPtr> child = LoadShard(shard); child.ok()) {
+        RequestShards(**child, begin_index, end_index);
+      }
+    }
+    begin_index -= std::min(begin_index, shard.name_count);
+    end_index -= std::min(end_index, shard.name_count);
+  }
+}
+
 StatusOr<std::vector<FileExtent>> TreeReader::GetExtents(const Entry& file, uint64_t offset,
                                                          uint64_t length) const {
   std::vector<FileExtent> extents;

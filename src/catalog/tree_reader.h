@@ -68,6 +68,11 @@ class TreeReader {
   Status ListDirectory(const Entry& directory, uint64_t first_index,
                        absl::FunctionRef<bool(const Entry&)> visit) const;
 
+  // Calls the loader for each uncached shard of `listing` that has a child with an index in
+  // [begin_index, end_index), and ignores the results. A loader that returns pending errors then
+  // loads them at the same time.
+  void RequestShards(const Listing& listing, uint64_t begin_index, uint64_t end_index) const;
+
   // Returns, whole and in order, the extents of `file` that overlap `length` bytes at `offset`.
   StatusOr<std::vector<FileExtent>> GetExtents(const Entry& file, uint64_t offset,
                                                uint64_t length) const;

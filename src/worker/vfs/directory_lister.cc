@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "worker/content/memory_budget.h"
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
@@ -102,6 +103,15 @@ Status AddEntries(const MountContext& context, const Node& node, const Entry& di
   });
 }
 
+// A program nearly always lists a directory to its end, so a miss loads the next shards too.
+void RequestFollowingShards(const Entry& directory, ListingCookie cookie,
+                            const TreeReader& reader) {
+  const uint64_t index = cookie.index - kDotEntryCount;
+  const uint64_t name_count =
+      GetShareBytes(kCatalogMemory) / vfs_tuning::kCatalogBytesPerRequestedName;
+  reader.RequestShards(*directory.listing, index, index + name_count);
+}
+
 // The kernel marks its cache of a listing complete at the end of that listing, and discards a
 // complete cache whose pages are missing. Besides listings with a nonce, it must not keep one that
 // ends exactly at a page boundary: a reader of an older listing that searches such a cache for its
@@ -194,9 +204,11 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   const Status status =
       AddEntries(context_, node, *directory, adds_lookups ? &walks_ : nullptr, call, reply);
   // Entries whose lookups are counted must reach the kernel, which then asks for the rest.
-  if (!status.ok() && reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))
+  if (!status.ok() && (reply.bytes().empty() ||
+                       reply.cookie().index <= std::max<uint64_t>(cookie.index, kDotEntryCount))) {
+    if (IsPending(status)) RequestFollowingShards(*directory, reply.cookie(), call.reader());
     return status;
-  if (!status.ok() && reply.bytes().empty()) return status;
+  }
   if (reply.bytes().empty() &&
       MustDiscardListing(node, *directory, cookie, context_.client().GetLocalReader())) {
     const auto invalidate = [this, id = node.id] { context_.channel().InvalidateInode(id); };

@@ -87,5 +87,20 @@ TEST_F(DirectoryListerTest, ListingFailsAfterOtherListingsAndManySwitches) {
   ExpectEstale(directory);
 }
 
+TEST_F(DirectoryListerTest, ShardsOfOneDirectoryLoadAtTheSameTime) {
+  constexpr int kLargeFileCount = 10'000;
+  Mount(MakeFiles("d/file", kLargeFileCount));
+  const FileDescriptor directory = OpenPath("d");
+  std::atomic<int> fetch_count = 0;
+  client_.SetFetchHook([&](std::string_view) {
+    ++fetch_count;
+    EXPECT_TRUE(WaitUntil([&] { return fetch_count >= 4; }));
+    return OkStatus();
+  });
+  EXPECT_EQ(ListPath("d").size(), kLargeFileCount);
+  EXPECT_GE(fetch_count, 4);
+  client_.SetFetchHook(nullptr);
+}
+
 }  // namespace
 }  // namespace zenith

@@ -53,6 +53,8 @@ inline constexpr Duration kCacheWriteRetryDelay = 10ms;
 // The lifetime of a negative dentry on a kernel that cannot invalidate it. A switch waits this
 // long.
 inline constexpr std::chrono::seconds kNegativeTimeout = 1s;
+// A listing that misses a shard loads one name ahead for this much of the catalogs' memory.
+inline constexpr uint64_t kCatalogBytesPerRequestedName = kKiB;
 // A listing creates no inodes beyond this many. A lookup still does.
 inline constexpr size_t kMaxNodeCountForListings = 500'000;
 // Inodes in use survive a drop, so without growth the next drop waits this long.
