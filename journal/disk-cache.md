@@ -38,3 +38,18 @@ Measured with 25,000 entries of 40 KB on ext4, three runs on a busy 32-core VM:
 - **A proxy keeps up to 128 MiB that the disk refuses in memory.** Otherwise a full disk would turn every 40 KB range
   request into a 2 MiB WAN fetch.
 - **One process per directory.** Sharing would need an index in shared memory, which is the rejected second design.
+
+## A working set that exceeds the cache
+
+With FIFO eviction, jobs that repeatedly read three times the capacity never hit: 36 jobs that fetch 480 MB fetched 522 MB again from a cache of a third.
+
+| Option | Hits in that loop | Why not |
+|---|---|---|
+| Evict a random segment | 6% (calculated) | Too few |
+| Store only a share of the hash space | A third, from the third pass | Needs the size of the working set |
+| Store no refetched block | A third | A release that is used again never returns to the disk |
+| **`RefetchFilter`** | Over half of the capacity in each later pass (its test) | |
+
+The filter follows LIRS. A refetched block is stored unconditionally for the first quarter of the capacity, and new blocks renew that allowance. Beyond it,
+a block is stored at its next miss, unless the cache has had a quarter of its capacity in hits since the refusal. Catalogs, and the blocks of
+`zenith prefetch`, are always stored. The filter starts empty with each daemon.

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "store/disk_cache_lock.h"
 #include "store/disk_cache_segment.h"
+#include "store/refetch_filter.h"
 
 namespace zenith {
 namespace {
@@ -88,6 +89,7 @@ class SegmentedCache final : public DiskCache {
       const CacheKey key = MakeKey(entry.hash);
       const std::optional<Location> existing = Find(key);
       if ((existing && IsReadyToSend(*existing)) || !new_keys.insert(key).second) continue;
+      if (!existing && entry.is_optional && !AdmitEntry(key, entry.bytes.size())) continue;
       if (append.size + entry.bytes.size() > max_write_bytes ||
           append.records.size() > options_.max_entries / 16) {
         status.Update(Store(std::exchange(append, {.is_direct = is_direct})));
@@ -209,6 +211,16 @@ class SegmentedCache final : public DiskCache {
     return location.entry.verified_until_seconds != 0 && !location.is_near_eviction;
   }
 
+  bool IsNearlyFull() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(index_mutex_) {
+    return statistics_.used_bytes > statistics_.capacity_bytes / 8 * 7;
+  }
+
+  bool AdmitEntry(const CacheKey& key, uint64_t byte_count) {
+    const MutexLock lock(index_mutex_);
+    return !IsNearlyFull() ||
+           refetch_filter_.AdmitEntry(key, byte_count, statistics_.capacity_bytes);
+  }
+
   StatusOr<std::set<std::string>> ListFileNames() const {
     const auto names = options_.file_system->ListDirectory(options_.directory);
     if (absl::IsNotFound(names.status())) return std::set<std::string>();
@@ -250,9 +262,8 @@ class SegmentedCache final : public DiskCache {
         entry.verified_until_seconds > now ? now + kVerifiedIdleSeconds : 0;
     const SegmentSlot& slot = segments_.at(entry.segment_number);
     const uint64_t newer_bytes = log_size_ - (slot.log_position + entry.offset + entry.size);
-    const uint64_t eighth = statistics_.capacity_bytes / 8;
     return Location{slot.segment, entry,
-                    newer_bytes > 6 * eighth && statistics_.used_bytes > 7 * eighth};
+                    newer_bytes > statistics_.capacity_bytes / 8 * 6 && IsNearlyFull()};
   }
 
   void RecordVerification(const CacheKey& key, const IndexEntry& checked, bool is_intact) {
@@ -263,6 +274,7 @@ class SegmentedCache final : public DiskCache {
       return;  // Evicted or replaced meanwhile.
     }
     if (is_intact) {
+      refetch_filter_.RecordHit(checked.size);
       found->second.verified_until_seconds = GetSeconds() + kVerifiedIdleSeconds;
     } else {
       index_.erase(found);
@@ -408,8 +420,11 @@ class SegmentedCache final : public DiskCache {
     const std::shared_ptr<CacheSegment> segment = segments_.begin()->second.segment;
     if (!options_.is_read_only) segment->RemoveFiles();
     const MutexLock lock(index_mutex_);
-    absl::erase_if(index_, [number = segment->number()](const auto& item) {
-      return item.second.segment_number == number;
+    absl::erase_if(index_, [&](const auto& item) {
+      index_mutex_.AssumeHeld();
+      if (item.second.segment_number != segment->number()) return false;
+      refetch_filter_.RecordEviction(item.first);
+      return true;
     });
     statistics_.used_bytes -= segment->GetDiskBytes();
     statistics_.evicted_bytes += segment->data_bytes();
@@ -433,6 +448,7 @@ class SegmentedCache final : public DiskCache {
   std::map<uint32_t, SegmentSlot> segments_;
   uint64_t log_size_ ABSL_GUARDED_BY(index_mutex_) = 0;
   DiskCacheStatistics statistics_ ABSL_GUARDED_BY(index_mutex_);
+  RefetchFilter refetch_filter_ ABSL_GUARDED_BY(index_mutex_);
 };
 
 }  // namespace

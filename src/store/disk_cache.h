@@ -53,6 +53,7 @@ struct CacheExtent {
 struct CacheEntry {
   Hash hash;
   std::string_view bytes;
+  bool is_optional = false;  // PutAll may omit it if it was evicted before. See RefetchFilter.
 };
 
 enum class CacheWriteMode {

@@ -46,7 +46,7 @@ CacheWriter::~CacheWriter() {
 }
 
 void CacheWriter::QueueBlocks(std::span<const BlockRef> adjacent_blocks, SharedBytes bytes) {
-  Write write{.bytes = std::move(bytes)};
+  Write write{.bytes = std::move(bytes), .is_optional = true};
   for (const BlockRef& block : adjacent_blocks) {
     write.entries.push_back({block.hash, block.stored_size});
   }
@@ -171,7 +171,7 @@ uint64_t CacheWriter::WriteBatch(std::span<const Write> batch) {
     std::string_view bytes = write.bytes.view;
     batch_bytes += bytes.size();
     for (const ObjectRef& entry : write.entries) {
-      entries.push_back({entry.hash, bytes.substr(0, entry.size)});
+      entries.push_back({entry.hash, bytes.substr(0, entry.size), write.is_optional});
       bytes.remove_prefix(entry.size);
     }
   }

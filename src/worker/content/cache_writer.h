@@ -61,6 +61,7 @@ class CacheWriter {
   struct Write {
     std::vector<ObjectRef> entries;
     SharedBytes bytes;
+    bool is_optional = false;  // See CacheEntry.
   };
 
   void QueueWrite(Write write, bool is_urgent) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
