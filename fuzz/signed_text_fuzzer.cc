@@ -1,5 +1,6 @@
 // Decodes manifests, key lists, timestamps and trust records, as given and with a valid signature
 // added, so that mutations reach the code behind the signature check.
+#include "catalog/legacy_descriptions.h"
 #include "format/signed_timestamp.h"
 #include "format/trust.h"
 
@@ -39,6 +40,10 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   zenith::CheckText(input);
   zenith::CheckText(zenith::ReplaceSignatures(input));
   zenith::DecodeTrustRecord(input, zenith::GetKey().public_key()).IgnoreError();
+  const auto operations = zenith::DecodeOperations(input).operations;
+  ZENITH_CHECK(zenith::DecodeOperations(zenith::EncodeOperations(operations)).operations ==
+               operations);
+  zenith::ParseLegacyDescription(std::string(input));
   zenith::PrivateKey::FromFileContent(input).IgnoreError();
   return 0;
 }

@@ -61,7 +61,7 @@ def test_rm_of_many_paths_stores_no_intermediate_catalogs(repository):
 
 @pytest.mark.parametrize("path", ["/", "", "."])
 def test_rm_of_the_whole_tree_needs_force(repository, path):
-    assert "--force" in get_refusal(repository, "rm", path)
+    assert "--allow remove-root" in get_refusal(repository, "rm", path)
     commit(repository, "rm", path, "--force")
     assert run_reader(repository, "ls", "/") == ""
 
@@ -81,7 +81,7 @@ def test_cp_copies_from_the_current_or_an_earlier_revision(repository):
 
 
 def test_cp_refuses_what_would_lose_data(repository):
-    assert "--force" in get_refusal(repository, "cp", "/app/file", "/app")
+    assert "--allow overwrite" in get_refusal(repository, "cp", "/app/file", "/app")
     assert "does not exist" in get_refusal(repository, "cp", "/absent", "/b")
     assert "link" in get_refusal(repository, "cp", "/app", "/app/link/below")
     assert ".." in get_refusal(repository, "cp", "/app", "/app/../b")
@@ -104,7 +104,7 @@ def test_tags_are_created_moved_and_removed(repository):
     commit(repository, "tag", "stable", "1")
     commit(repository, "tag", "alias", "stable")
     assert list_tags(repository) == {"current": 2, "stable": 1, "alias": 1}
-    assert "--force" in get_refusal(repository, "tag", "stable", "2")
+    assert "--move-tag" in get_refusal(repository, "tag", "stable", "2")
     assert "99" in get_refusal(repository, "tag", "future", "99")
     assert "42" in get_refusal(repository, "tag", "42")
     assert "absent" in get_refusal(repository, "tag", "--delete", "absent")

@@ -28,7 +28,7 @@ def assert_link_is_protected(cluster, link_path, *arguments):
     revision = cluster.origin.get_revision()
     for options in (["--dry-run"], []):
         message = cluster.run_publisher_command(*arguments, *options, expected_exit_code=1).stderr
-        assert f'symlink "/{link_path}"' in message and "--force" in message
+        assert f'symlink "/{link_path}"' in message and "(rule broken-symlink)" in message
     assert cluster.origin.get_revision() == revision
 
 

@@ -72,7 +72,7 @@ def test_replacing_the_parent_of_releases_needs_force(
         cluster.publish(source, release)
     for arguments in ([source, "--path", path], ["--add", f"{path}={source}"]):
         message = get_refusal(cluster, "publish", *arguments)
-        assert f'"{lost_path}"' in message and "--force" in message
+        assert f'"{lost_path}"' in message and "(rule remove-subdirectories)" in message
     cluster.publish(source, path, "--force")
     assert list_names(cluster, path) == ["bin", "lib"]
 
@@ -184,7 +184,7 @@ def test_transaction_that_erases_releases_needs_force(cluster, tmp_path, monkeyp
     result = run_zenith(
         "transaction", cluster.origin.url, directory, "--key", cluster.publisher_key,
         "--", "sh", "-ec", f'cd "$0"; {script}', directory, expected_exit_code=1)
-    assert '"/app/v1/' in result.stderr and "--force" in result.stderr
+    assert '"/app/v1/' in result.stderr and "--allow remove-subdirectories" in result.stderr
 
 
 def test_tab_completed_release_is_removed_without_force(cluster):
@@ -226,7 +226,7 @@ def test_rollback_of_the_whole_tree_does_not_erase_later_releases(cluster):
     assert "--path" in get_refusal(cluster, "rollback", "b-v1")
     cluster.publish({**RELEASE, "broken": "1"}, "sw/b/v1")
     for arguments in (["b-v1"], ["2"], ["2", "--path", "sw/"]):
-        assert "--force" in get_refusal(cluster, "rollback", *arguments)
+        assert "(rule wide-rollback)" in get_refusal(cluster, "rollback", *arguments)
     cluster.run_publisher_command("rollback", "b-v1", "--path", "sw/b/v1")
     assert list_names(cluster, "sw/b/v1") == ["bin", "lib"]
     assert list_names(cluster, "sw/a") == ["v1", "v2"]

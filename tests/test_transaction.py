@@ -194,7 +194,8 @@ def test_signal_publishes_nothing_and_keeps_the_work(
 
 
 def test_checks_of_publish_apply(cluster, release):
-    for script, message in [("rm -r ./*", "without any file"), ("rm -r etc lib share", "--force"),
+    for script, message in [("rm -r ./*", "without any file"),
+                            ("rm -r etc lib share", "--allow remove-subdirectories"),
                             ('rm -r "$0"', "no longer a directory"),
                             ("mkfifo fifo; touch etc; umask 77; echo key >.netrc", "--keep-modes")]:
         errors = run_transaction(cluster, release, script, expected_exit_code=1).stderr

@@ -388,7 +388,7 @@ def test_forced_rebase_drops_a_renamed_file_that_was_purged(cluster, release):
     option = [*keep_work(cluster, release, "mv etc/config etc/old; echo 1 >new"), "--rebase"]
     cluster.run_publisher_command("purge", "sw/v1/etc/config")
     errors = run_transaction(cluster, release, "true", *option, expected_exit_code=1).stderr
-    assert 'would lose "/sw/v1/etc/config"' in errors and "add --force" in errors
+    assert 'would lose "/sw/v1/etc/config"' in errors and "add --allow rebase-links" in errors
     run_transaction(cluster, release, "true", *option, "--force")
     assert read_published(cluster, "new") == "1\n" and list_published(cluster, "sw/v1/etc") == []
 

@@ -4,11 +4,9 @@
 
 #include <set>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "catalog/revision_index.h"
-#include "format/change_set.h"
 #include "format/manifest.h"
 
 namespace zenith {
@@ -26,40 +24,27 @@ class DirectoryHistory {
   // base revision, as `exists_in_base` says, and none in a later one. The head must have it.
   StatusOr<bool> WasReplaced(const TreePath& path, bool exists_in_base) const;
   // True if `path` has changed in revisions whose operations are unknown: those that have expired,
-  // and those with a truncated description that a release before 0.4.0 has committed.
+  // and those of version 0.4.0 or earlier whose description is truncated or ambiguous.
   StatusOr<bool> HasUnrecordedChange(const TreePath& path) const;
 
  private:
-  // A revision that may have removed directories below `path_prefix` without naming them.
+  // A revision that may have removed directories below `path` without naming them.
   struct PartialEdit {
-    std::string path_prefix;
+    TreePath path;
     ObjectRef root;
   };
 
   StatusOr<EntryPtr> LookUpPath(const ObjectRef& root, const TreePath& path) const;
 
   const TreeReader* reader_;
-  std::string items_;  // Of all descriptions, each between two separators.
-  std::set<std::string> replaced_path_hashes_;
+  std::set<TreePath> replaced_paths_;
   std::vector<PartialEdit> partial_edits_;
   std::vector<std::pair<ObjectRef, ObjectRef>> unrecorded_changes_;  // The roots before and after.
 };
 
-// Call after adding `record`, the result of `operations`, to `index`. Stores the replaced paths if
-// its description is truncated.
-Status RecordReplacedPaths(RevisionIndex& index, const ObjectWriter& writer,
-                           const RevisionRecord& record, std::span<const Operation> operations);
-
-// True if the description of `record` says that it replaced or removed `path` itself.
-bool DescribesReplacement(const RevisionRecord& record, const TreePath& path);
-
-// True if `description` is that of `change_set`, apart from the directories that a transaction has
-// replaced: one that is repeated replaces those that its first run created.
-bool DescribesChangeSet(const std::string& description, ChangeSet change_set);
-
 // True if revisions between `previous_revision` and the first of `later_records`, which are all the
 // retained ones after it, may have expired. A recovery also leaves numbers unused.
-bool MayFollowExpiredRevisions(uint64_t previous_revision,
-                               std::span<const RevisionRecord> later_records);
+StatusOr<bool> MayFollowExpiredRevisions(const RevisionIndex& index, uint64_t previous_revision,
+                                         std::span<const RevisionRecord> later_records);
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/legacy_descriptions.h"
 #include "catalog/listing_builder.h"
 #include "catalog/tree_editor.h"
 #include "format/change_set.h"
@@ -15,7 +16,7 @@ constexpr char kTagOwnersDirectory[] = "tag-owners";
 constexpr char kTagHistoryDirectory[] = "tag-history";
 constexpr char kPurgeListDirectory[] = "purge-list";
 constexpr char kReplacedDirectory[] = "replaced";
-constexpr char kReplacedPathsDirectory[] = "replaced-paths";
+constexpr char kOperationsDirectory[] = "operations";
 constexpr char kUntaggedLink[] = "untagged";
 constexpr char kRunTimeLink[] = "run-time";
 
@@ -28,15 +29,35 @@ Entry MakeTreeEntry(const ObjectRef& root, const Listing& root_listing) {
   return tree;
 }
 
-Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listing) {
+// The targets of its symlinks, concatenated, are the encoded operations.
+StatusOr<Entry> MakeOperationsEntry(const ObjectWriter& writer,
+                                    std::span<const Operation> operations) {
+  const std::string text = EncodeOperations(RecordOperations(operations));
+  ListingBuilder builder(writer);
+  for (size_t offset = 0; offset < text.size(); offset += kMaxSymlinkTargetBytes) {
+    ZENITH_RETURN_IF_ERROR(builder.AddEntry(MakeSymlinkEntry(
+        fmt::format("{:010}", offset), text.substr(offset, kMaxSymlinkTargetBytes))));
+  }
+  Entry directory = MakeDirectoryEntry(kOperationsDirectory);
+  ZENITH_ASSIGN_OR_RETURN(directory.listing, builder.Finish());
+  return directory;
+}
+
+Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listing,
+                        Entry operations) {
   std::string details =
       fmt::format("{},{},{}", PercentEncode(record.publisher), PercentEncode(record.publish_id),
                   PercentEncode(record.description));
-  if (record.key_list_number > 0) details += fmt::format(",{}", record.key_list_number);
+  const bool has_operations = !record.operations_digest.empty();
+  if (record.key_list_number > 0 || has_operations) {
+    details += fmt::format(",{}", record.key_list_number);
+  }
+  if (has_operations) details += ',' + record.operations_digest;
   Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
   std::vector<Entry> children;
   children.push_back(MakeSymlinkEntry("details", details));
   if (!record.message.empty()) children.push_back(MakeSymlinkEntry("message", record.message));
+  if (has_operations) children.push_back(std::move(operations));
   if (record.run_time_ms > 0) {
     children.push_back(MakeSymlinkEntry(kRunTimeLink, std::to_string(record.run_time_ms)));
   }
@@ -66,6 +87,7 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
                             fields[2],
                             message != nullptr ? message->symlink_target : ""};
       if (fields.size() > 3) record.key_list_number = ParseUint64(fields[3]).value_or(0);
+      if (fields.size() > 4) record.operations_digest = fields[4];
       if (untagged) record.untagged_by = ParseUint64(untagged->symlink_target).value_or(0);
       if (run_time) record.run_time_ms = ParseUint64(run_time->symlink_target).value_or(0);
       return record;
@@ -83,16 +105,6 @@ TagHistory ParseTagHistory(const Entry& link) {
   std::vector<std::string_view> fields = SplitText(link.symlink_target, ',');
   fields.resize(2);
   return {ParseUint64(fields[0]).value_or(0), ParseUint64(fields[1]).value_or(0)};
-}
-
-// Whether `record` is that of a `zenith tag` or `publish --tag` that made `name` name `revision`.
-bool SetsTag(const RevisionRecord& record, const std::string& name, uint64_t revision) {
-  const auto describe = [&](std::optional<uint64_t> operand) {
-    return DescribeChangeSet({.operations = {Operation::MakeSetTag(name, operand, true)}});
-  };
-  if (record.revision != revision) return record.description == describe(revision);
-  const std::string items = fmt::format("; {}; ", record.description);
-  return items.find(fmt::format("; {}; ", describe(std::nullopt))) != std::string::npos;
 }
 
 }  // namespace
@@ -170,8 +182,13 @@ StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
   std::string owner;
   const auto visit = [&](const Entry& entry) -> Status {
     ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, ParseRevisionEntry(*reader_, entry));
-    if (record.revision <= last_revision && SetsTag(record, name, revision)) {
-      owner = record.publisher;
+    if (record.revision > last_revision) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, LoadOperations(record));
+    for (const RecordedOperation& operation : log.operations) {
+      if (operation.type == Operation::Type::kSetTag && operation.tag == name &&
+          operation.number.value_or(record.revision) == revision) {
+        owner = record.publisher;
+      }
     }
     return OkStatus();
   };
@@ -218,39 +235,36 @@ StatusOr<std::set<ObjectRef>> RevisionIndex::ListReplacedObjects(uint64_t min_re
   return objects;
 }
 
-StatusOr<std::optional<std::set<std::string>>> RevisionIndex::FindReplacedPathHashes(
-    uint64_t revision) const {
+StatusOr<OperationLog> RevisionIndex::LoadOperations(const RevisionRecord& record) const {
   ZENITH_ASSIGN_OR_RETURN(
       const EntryPtr directory,
-      FindEntry({kRevisionsDirectory, GetRevisionName(revision), kReplacedPathsDirectory}));
-  if (!IsDirectory(directory.get())) return std::nullopt;
-  std::set<std::string> hashes;
-  ZENITH_RETURN_IF_ERROR(reader_->ListDirectory(*directory, 0, [&](const Entry& entry) {
-    hashes.insert(entry.name);
+      FindEntry({kRevisionsDirectory, GetRevisionName(record.revision), kOperationsDirectory}));
+  if (!IsDirectory(directory.get())) return ParseLegacyDescription(record.description);
+  std::string text;
+  ZENITH_RETURN_IF_ERROR(reader_->ListDirectory(*directory, 0, [&](const Entry& link) {
+    text += link.symlink_target;
     return true;
   }));
-  return hashes;
+  return DecodeOperations(text);
 }
 
-Status RevisionIndex::SetReplacedPathHashes(const ObjectWriter& writer, uint64_t revision,
-                                            const std::set<std::string>& hashes) {
-  ListingBuilder builder(writer);
-  for (const std::string& hash : hashes) {
-    ZENITH_RETURN_IF_ERROR(builder.AddEntry(MakeDirectoryEntry(hash)));
+StatusOr<bool> RevisionIndex::HasExpiry(std::span<const RevisionRecord> records) const {
+  for (auto record = records.rbegin(); record != records.rend(); ++record) {
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, LoadOperations(*record));
+    if (log.Contains(Operation::Type::kExpireRevisions)) return true;
   }
-  Entry directory = MakeDirectoryEntry("");
-  ZENITH_ASSIGN_OR_RETURN(directory.listing, builder.Finish());
-  const TreePath path = {kRevisionsDirectory, GetRevisionName(revision), kReplacedPathsDirectory};
-  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).Put(root_, path, directory));
-  return OkStatus();
+  return false;
 }
 
-Status RevisionIndex::AddRevision(const ObjectWriter& writer, const RevisionRecord& record) {
+Status RevisionIndex::AddRevision(const ObjectWriter& writer, const RevisionRecord& record,
+                                  std::span<const Operation> operations) {
+  ZENITH_ASSIGN_OR_RETURN(Entry operations_entry, MakeOperationsEntry(writer, operations));
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr root_listing, reader_->LoadCatalog(record.root));
   const TreePath path = {kRevisionsDirectory, GetRevisionName(record.revision)};
   ZENITH_ASSIGN_OR_RETURN(
       root_,
-      TreeEditor(*reader_, writer, {}).Put(root_, path, MakeRevisionEntry(record, *root_listing)));
+      TreeEditor(*reader_, writer, {})
+          .Put(root_, path, MakeRevisionEntry(record, *root_listing, std::move(operations_entry))));
   return OkStatus();
 }
 

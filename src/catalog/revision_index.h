@@ -3,10 +3,12 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "catalog/tree_reader.h"
+#include "format/recorded_operations.h"
 
 namespace zenith {
 
@@ -27,6 +29,8 @@ struct RevisionRecord {
   uint64_t run_time_ms = 0;
   // The key list in which `publisher` was a name. It is 0 in the records of 0.3.0 and earlier.
   uint64_t key_list_number = 0;
+  // See ComputeOperationsDigest. It is empty in the records of 0.4.0 and earlier.
+  std::string operations_digest;
 };
 
 // The past of a tag name. Both numbers are 0 if no origin after 0.4.0 has changed the tag.
@@ -65,13 +69,14 @@ class RevisionIndex {
   // Returns the objects of each RetainReplacedObjects whose `last_revision` is `min_revision` or
   // later.
   StatusOr<std::set<ObjectRef>> ListReplacedObjects(uint64_t min_revision) const;
-  // Returns nullopt unless SetReplacedPathHashes was called for `revision`.
-  StatusOr<std::optional<std::set<std::string>>> FindReplacedPathHashes(uint64_t revision) const;
+  // These two take records of this index.
+  StatusOr<OperationLog> LoadOperations(const RevisionRecord& record) const;
+  // True if one of `records` has expired revisions.
+  StatusOr<bool> HasExpiry(std::span<const RevisionRecord> records) const;
 
-  Status AddRevision(const ObjectWriter& writer, const RevisionRecord& record);
-  // See catalog/directory_history.h. `revision` must be retained.
-  Status SetReplacedPathHashes(const ObjectWriter& writer, uint64_t revision,
-                               const std::set<std::string>& hashes);
+  // `operations` must be those of record.operations_digest.
+  Status AddRevision(const ObjectWriter& writer, const RevisionRecord& record,
+                     std::span<const Operation> operations = {});
   // The caller keeps tagged revisions.
   Status RemoveRevisions(const ObjectWriter& writer, const std::vector<uint64_t>& revisions);
   // Creates or moves a tag. Returns kNotFound if `revision` is not retained.

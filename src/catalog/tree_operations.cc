@@ -125,8 +125,7 @@ class OperationApplier {
     if (target != nullptr && !operation.overwrite) {
       return AlreadyExistsError(
           "{} already exists, with {} entries; name the path of the copy itself, or replace it "
-          "entirely "
-          "with --force",
+          "entirely with --allow overwrite",
           Quote(FormatTreePath(operation.path)), GetSubtreeCounts(*target).entry_count);
     }
     if (operation.revision) {

@@ -41,8 +41,20 @@ Option& AddCommitOptions(Command& command, CommitOptions& options,
   return key_option.SetValueName("FILE").SetRequired();
 }
 
-void AddReviewOptions(Command& command, ReviewOptions& options, std::string force_description) {
-  command.AddFlag("-f,--force", options.guard.force, std::move(force_description));
+void AddReviewOptions(Command& command, ReviewOptions& options) {
+  GuardRuleSet& allowed_rules = options.guard.allowed_rules;
+  command
+      .AddCustomOption(
+          "--allow", "RULE", "Allow what this rule refuses. A refusal names its rules",
+          [&allowed_rules](const std::string& names) { return allowed_rules.AddNamedRules(names); })
+      .is_repeatable = true;
+  const auto is_forced = std::make_shared<bool>();
+  Option& force = command.AddFlag("-f,--force", *is_forced, "Allow what any rule refuses");
+  force.store = [&allowed_rules, is_forced, store_flag = force.store](const std::string& value) {
+    Status status = store_flag(value);
+    if (*is_forced) allowed_rules = GuardRuleSet::MakeAll();
+    return status;
+  };
   const auto parse_message = [](const std::string& text) -> StatusOr<std::string> {
     if (text.size() <= kMaxRevisionMessageBytes) return text;
     return InvalidArgumentError("the message has {} bytes; the limit is {}", text.size(),
@@ -91,6 +103,19 @@ int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, b
              "replicas; repeat the command with --publish-id {} to wait again\n",
              reply.revision, publish_id);
   return kExitUnconfirmed;
+}
+
+int PrintUnchangedResult(const OriginClient& client, const CommitOptions& options,
+                         nlohmann::json details) {
+  if (!options.json) {
+    fmt::print("nothing to change; no revision was made\n");
+    return 0;
+  }
+  details.update({{"revision", client.base_manifest().revision},
+                  {"changed", false},
+                  {"dry_run", options.client.dry_run}});
+  fmt::print("{}\n", SerializeJson(details));
+  return 0;
 }
 
 StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json) {

@@ -26,8 +26,8 @@ void AddOriginTrustOptions(Command& command, OriginTrustOptions& options);
 Option& AddCommitOptions(Command& command, CommitOptions& options,
                          const std::string& key_description = "Private key of a publisher");
 
-// Adds --force and --message, for a command that changes the tree.
-void AddReviewOptions(Command& command, ReviewOptions& options, std::string force_description);
+// Adds --allow, --force and --message, for a command that changes the tree.
+void AddReviewOptions(Command& command, ReviewOptions& options);
 
 // Loads the key and begins a session that will write `paths`. Calls IgnoreOutputErrors, except for
 // a dry run.
@@ -42,6 +42,10 @@ StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& 
 // code: 0, or kExitUnconfirmed after a warning on standard error.
 int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, bool json,
                       nlohmann::json details = nlohmann::json::object());
+
+// Like PrintCommitResult, for a command that has found nothing to commit.
+int PrintUnchangedResult(const OriginClient& client, const CommitOptions& options,
+                         nlohmann::json details = nlohmann::json::object());
 
 // Commits `operations`, which need no upload, prints the result and returns the exit code.
 StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json);

@@ -24,7 +24,9 @@ StatusOr<int> RunCopy(CopyOptions& options) {
     ZENITH_ASSIGN_OR_RETURN(revision, ResolveRevisionName(*origin, options.revision));
   }
   return ReviewCommitAndPrint(
-      *origin, {Operation::MakeCopy(source, destination, revision, options.review.guard.force)},
+      *origin,
+      {Operation::MakeCopy(source, destination, revision,
+                           options.review.guard.Allows(GuardRule::kOverwrite))},
       options.commit, options.review);
 }
 
@@ -38,7 +40,7 @@ const CommandRegistration kRegistration(
       command.AddOption("--revision", options->revision, "Take SOURCE from this revision or tag")
           .SetValueName("REVISION")
           .RejectEmptyValue();
-      AddReviewOptions(command, options->review, "Replace DESTINATION if it exists");
+      AddReviewOptions(command, options->review);
       command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample(
           "zenith cp http://origin:8000 /nightly/monday /releases/2.0 --key publisher.key");

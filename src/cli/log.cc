@@ -14,15 +14,37 @@ struct LogOptions {
   bool json = false;
 };
 
-Status PrintRevision(const RevisionRecord& record, const std::vector<std::string>& tags, bool json,
-                     RecordPrinter& printer) {
+nlohmann::json DescribeOperations(const OperationLog& log) {
+  nlohmann::json items = nlohmann::json::array();
+  for (const RecordedOperation& operation : log.operations) {
+    nlohmann::json& item = items.emplace_back();
+    item["type"] = GetOperationName(operation.type);
+    if (operation.ReplacesPath() || operation.EditsBelowPath()) {
+      item["path"] = FormatTreePath(operation.path);
+    }
+    if (operation.type == Operation::Type::kCopy) {
+      item["source"] = FormatTreePath(operation.source_path);
+    }
+    if (!operation.tag.empty()) item["tag"] = operation.tag;
+    if (operation.number) {
+      item[operation.type == Operation::Type::kExpireRevisions ? "count" : "revision"] =
+          *operation.number;
+    }
+  }
+  return items;
+}
+
+Status PrintRevision(const RevisionIndex& index, const RevisionRecord& record,
+                     const std::vector<std::string>& tags, bool json, RecordPrinter& printer) {
   const std::string time = FormatUnixTime(record.publish_unix_seconds);
   if (json) {
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(record));
     return printer.PrintJson({{"revision", record.revision},
                               {"time", time},
                               {"publisher", record.publisher},
                               {"publish_id", record.publish_id},
                               {"description", record.description},
+                              {"operations", log.is_complete ? DescribeOperations(log) : nullptr},
                               {"message", record.message},
                               {"root", record.root.hash.ToHex()},
                               {"tags", tags}});
@@ -48,7 +70,7 @@ Status RunLog(const LogOptions& options) {
   RecordPrinter printer(options.json);
   for (auto record = records.rbegin(); record != records.rend(); ++record) {
     ZENITH_RETURN_IF_ERROR(
-        PrintRevision(*record, tags_by_revision[record->revision], options.json, printer));
+        PrintRevision(index, *record, tags_by_revision[record->revision], options.json, printer));
   }
   return printer.Finish();
 }

@@ -245,9 +245,7 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
       .AddOption("--omit-setting", filter.image_settings.omitted_names,
                  "Omit this variable, label or command of an image")
       .SetValueName("NAME");
-  AddReviewOptions(
-      command, options.publish.review,
-      "Allow a change that empties a directory, removes most of it, or changes a type");
+  AddReviewOptions(command, options.publish.review);
   command.AddFlag("--no-start-packs", options.publish.start_packs.is_disabled,
                   "Ignore traces and profiles when laying out the content");
   command.AddFlag("-q,--quiet", options.quiet, "Print no progress");

@@ -50,7 +50,7 @@ const CommandRegistration kRegistration(
       AddCommitOptions(command, options->commit);
       command.AddOption("REVISION", options->revision, "Revision number or tag").SetRequired();
       command.AddOption("--path", options->path, "Restore only this path").SetValueName("PATH");
-      AddReviewOptions(command, options->review, "Roll back even if that erases later releases");
+      AddReviewOptions(command, options->review);
       command.AddExample("zenith rollback http://origin:8000 41 --key publisher.key");
       command.AddExample(
           "zenith rollback http://origin:8000 stable --path /gcc --key publisher.key");

@@ -13,6 +13,7 @@ struct TagOptions {
   std::string name;
   std::string revision;
   bool remove = false;
+  bool move = false;
   bool force = false;
   bool move_back = false;
 };
@@ -81,8 +82,8 @@ StatusOr<int> RunTag(const TagOptions& options) {
                           options.revision.empty()
                               ? SelectDefaultRevision(options, *origin)
                               : ResolveRevisionName(*origin, options.revision));
-  Operation operation =
-      Operation::MakeSetTag(options.name, revision, options.force || options.move_back);
+  Operation operation = Operation::MakeSetTag(options.name, revision,
+                                              options.move || options.force || options.move_back);
   operation.may_move_back = options.move_back;
   return CommitAndPrint(*origin,
                         {options.remove ? Operation::MakeRemoveTag(options.name) : operation},
@@ -101,10 +102,13 @@ const CommandRegistration kRegistration(
                      "Revision number or tag (default: the current revision)")
           .RejectEmptyValue();
       command.AddFlag("-d,--delete", options->remove, "Remove the tag");
-      command.AddFlag("-f,--force", options->force, "Move an existing tag to a newer revision");
+      command.AddFlag("--move-tag", options->move, "Move an existing tag to a newer revision");
+      command.AddFlag("-f,--force", options->force, "The same as --move-tag");
       command.AddFlag("--move-back", options->move_back,
                       "Move it even to an older one; mounts that follow it then refuse new jobs");
       command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
+      command.AddExample(
+          "zenith tag http://origin:8000 production canary --move-tag --key publisher.key");
       command.AddExample("zenith tag http://replica:8000 --trust root.pub");
       command.AddExample("zenith tag /sw");
       command.SetValidator([options] { return ValidateOptions(*options); });

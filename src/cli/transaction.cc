@@ -62,16 +62,18 @@ Status RebaseWork(const TransactionOptions& options, const DraftStore& store,
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<WorkLog> log, work.OpenLog());
   ZENITH_RETURN_IF_ERROR(RemovePurgedCopies(store, work.base(), new_root, *log));
   RebaseOptions rebase{.can_resume = !IsConflict(LoadBaseRoot(store, work.base()).status()),
-                       .force = options.publish.review.guard.force};
+                       .allowed_rules = options.publish.review.guard.allowed_rules};
   ZENITH_ASSIGN_OR_RETURN(rebase.old_root, FindRevisionRoot(store, work.base().revision));
   for (const PathChange& change : options.further_changes) {
     rebase.replaced_paths.push_back(change.path);
   }
   const Status status = RebaseLog(*log, store.reader(), new_root, rebase);
-  if (!rebase.force && MayAddPurgedContent(options, store, work)) {
+  if (!rebase.allowed_rules.Contains(GuardRule::kPurgedContent) &&
+      MayAddPurgedContent(options, store, work)) {
     return FailedPreconditionError(
         "a source of --add may hold files that were purged after this transaction began; the work "
-        "is kept: remove them from the source, and add --force{}",
+        "is kept: remove them from the source, and add {}{}",
+        FormatAllowOption(GuardRule::kPurgedContent),
         status.ok() ? "" : fmt::format("; {}", status));
   }
   ZENITH_RETURN_IF_ERROR(status);
@@ -90,8 +92,9 @@ StatusOr<WorkDirectory> ResumeWork(TransactionOptions& options, const DraftStore
   }
   std::string& publish_id = options.commit.client.publish_id;
   const std::vector<std::string>& earlier_ids = work.state().publish_ids;
-  // --force alone may only be repeated from the first attempt.
-  const bool is_new_commit = options.publish.review.guard.force && !publish_id.empty() &&
+  // The allowed rule alone may only be repeated from the first attempt.
+  const bool is_new_commit = options.publish.review.guard.Allows(GuardRule::kRepeatWork) &&
+                             !publish_id.empty() &&
                              std::ranges::count(earlier_ids, publish_id) == 0;
   const auto commit = FindCommittedRevision(store, work.state());
   if (!commit.ok() && !(is_new_commit && absl::IsFailedPrecondition(commit.status())))
@@ -178,7 +181,8 @@ StatusOr<int> PublishWork(TransactionOptions& options, WorkDirectory& work) {
   ZENITH_ASSIGN_OR_RETURN(std::vector<PathChange> changes,
                           ListWorkChanges(work.base(), *log, options.publish.filter.keeps_modes));
   for (const PathChange& change : options.further_changes) {
-    ZENITH_RETURN_IF_ERROR(CheckOverlapWithWork(*log, change, options.publish.review.guard.force));
+    ZENITH_RETURN_IF_ERROR(
+        CheckOverlapWithWork(*log, change, options.publish.review.guard.allowed_rules));
   }
   changes.front().open_source = [&, open_work = changes.front().open_source](
                                     const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {

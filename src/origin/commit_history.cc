@@ -3,7 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/legacy_descriptions.h"
+
 namespace zenith {
+
+bool AppliedPublish::HasSameOperations(const ChangeSet& change_set) const {
+  return operations_digest.empty()
+             ? MatchesLegacyDescription(description, change_set)
+             : operations_digest == ComputeOperationsDigest(change_set.operations);
+}
 
 Status CommitHistory::Synchronize(const Manifest& manifest) {
   if (last_revision_ == manifest.revision) return ForgetExpiredPublishes(manifest);
@@ -44,7 +52,7 @@ void CommitHistory::AddCommit(const RevisionRecord& record, bool tree_changed) {
     return other.publisher == record.publisher && other.key_list_number == record.key_list_number;
   });
   publishes.push_back({record.revision, record.publisher, record.description, tree_changed,
-                       record.key_list_number});
+                       record.key_list_number, record.operations_digest});
   roots_->Insert(record.revision, record.root, 1);
   last_revision_ = record.revision;
   ++added_count_;

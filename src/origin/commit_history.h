@@ -18,11 +18,15 @@ namespace zenith {
 inline constexpr size_t kRecentCommitCount = 200'000;
 
 struct AppliedPublish {
+  // Compares types, paths and tags, but not content.
+  bool HasSameOperations(const ChangeSet& change_set) const;
+
   uint64_t revision = 0;
   std::string publisher;
   std::string description;
   bool tree_changed = false;
   uint64_t key_list_number = 0;
+  std::string operations_digest;
 };
 
 // The durable record is the revision index, which replicas hold too, so nothing here is lost with

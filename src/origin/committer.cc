@@ -5,7 +5,6 @@
 #include "base/clock.h"
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "catalog/directory_history.h"
 #include "catalog/purge_list.h"
 #include "origin/named_content.h"
 #include "origin/revision_builder.h"
@@ -109,7 +108,7 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
   ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedPublish(request, principal));
   if (applied) {
-    if (!DescribesChangeSet(applied->description, request.change_set)) {
+    if (!applied->HasSameOperations(request.change_set)) {
       return AlreadyExistsError("publish id {} already names another change, revision {}: {}",
                                 request.publish_id, applied->revision, Quote(applied->description));
     }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "catalog/directory_history.h"
 #include "catalog/listing_builder.h"
 #include "catalog/tree_operations.h"
 #include "catalog/walk_budget.h"
@@ -73,7 +72,7 @@ class RevisionBuilder {
   }
 
   // Returns a sentence about a symlink that the change breaks in the head but not in its base
-  // revision. A link that also breaks in the base revision was accepted with --force.
+  // revision. A link that also breaks in the base revision was allowed by the publisher.
   StatusOr<std::optional<std::string>> FindLinkConflict(const Entry& root) const {
     const std::vector<Operation>& operations = request_.change_set.operations;
     ZENITH_ASSIGN_OR_RETURN(EntryPtr head_root, reader_.LoadRoot(head_.manifest.root));
@@ -117,8 +116,8 @@ class RevisionBuilder {
     for (const Operation& operation : request_.change_set.operations) {
       if (operation.type == Type::kSetMessage) draft_.record.message = operation.message;
     }
-    ZENITH_RETURN_IF_ERROR(index_.AddRevision(writer_, draft_.record));
-    return RecordReplacedPaths(index_, writer_, draft_.record, request_.change_set.operations);
+    draft_.record.operations_digest = ComputeOperationsDigest(request_.change_set.operations);
+    return index_.AddRevision(writer_, draft_.record, request_.change_set.operations);
   }
 
   Status EditMetadata(const Operation& operation) {

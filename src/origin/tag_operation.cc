@@ -35,9 +35,8 @@ StatusOr<std::string> AuthorizeChange(const RevisionIndex& index, uint64_t head_
   ZENITH_ASSIGN_OR_RETURN(std::string owner, index.GetTagOwner(operation.tag, head_revision));
   if (change.old_revision == operation.revision) return owner;
   if (!operation.overwrite) {
-    return AlreadyExistsError(
-        "tag {} already names revision {}; `publish --move-tag` or `tag --force` moves it",
-        Quote(operation.tag), *change.old_revision);
+    return AlreadyExistsError("tag {} already names revision {}; --move-tag moves it",
+                              Quote(operation.tag), *change.old_revision);
   }
   if (owner == principal.name) return owner;
   return PermissionDeniedError(

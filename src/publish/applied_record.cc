@@ -21,4 +21,18 @@ StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin,
   return std::nullopt;
 }
 
+StatusOr<std::optional<std::vector<TreePath>>> FindAppliedRemovals(OriginClient& origin) {
+  const Manifest& head = origin.base_manifest();
+  ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(origin, head));
+  if (!record) return std::nullopt;
+  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(*record));
+  std::vector<TreePath> paths;
+  for (const RecordedOperation& operation : log.operations) {
+    if (operation.type == Operation::Type::kRemove) paths.push_back(operation.path);
+  }
+  return paths;
+}
+
 }  // namespace zenith

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "catalog/revision_index.h"
 #include "publish/origin_client.h"
@@ -11,5 +12,9 @@ namespace zenith {
 // Returns the record in the history of `head` in which the publisher of `origin` applied its id.
 StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin,
                                                           const Manifest& head);
+
+// Returns the paths that the earlier commit with the publish id of `origin` removed, or nullopt if
+// there is none. A command that selects its paths from the current tree repeats these instead.
+StatusOr<std::optional<std::vector<TreePath>>> FindAppliedRemovals(OriginClient& origin);
 
 }  // namespace zenith

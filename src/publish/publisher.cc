@@ -160,7 +160,7 @@ class ChangePreparer {
                         .key_detector = key_detector_,
                         .exclude_patterns = exclude_patterns_,
                         .path = change.path,
-                        .force = options_.review.guard.force,
+                        .allowed_rules = options_.review.guard.allowed_rules,
                         .transaction_path = change.transaction_path};
     const bool is_overlay = change.type == PathChange::Type::kOverlay;
     if (!is_overlay && change.type != PathChange::Type::kPut) return filter;
@@ -192,7 +192,7 @@ class ChangePreparer {
     if (!change.HasSource()) return nullptr;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));
     ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<Source> source, OpenChangeSource(change));
-    if (!options_.review.guard.force) {
+    if (!options_.review.guard.Allows(GuardRule::kIncompleteArchive)) {
       const bool is_overlay = change.type == PathChange::Type::kOverlay;
       ZENITH_RETURN_IF_ERROR(AddContext(source->CheckCompleteness(is_overlay && base != nullptr),
                                         Quote(change.source)));
@@ -203,7 +203,8 @@ class ChangePreparer {
     // With --overlay or a trailing slash, the user may mean to add a file to the directory.
     // A file at the root fails later, with its own error.
     const bool may_replace_directory =
-        options_.review.guard.force && change.type == PathChange::Type::kPut &&
+        options_.review.guard.Allows(GuardRule::kChangeType) &&
+        change.type == PathChange::Type::kPut &&
         (change.path.empty() || !options_.review.guard.MayBeIncomplete(change.path));
     if (may_replace_directory || !IsDirectory(base.get())) return source;
     ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> top, source->ReadNextItem());
@@ -211,9 +212,8 @@ class ChangePreparer {
     if (!top || top->entry.is_directory()) return source;
     return FailedPreconditionError(
         "the source is one file and no tar archive, but {} is a directory; give the path of the "
-        "file itself; to replace the whole directory, use --force without --overlay or a trailing "
-        "slash",
-        Quote(FormatTreePath(change.path)));
+        "file itself; to replace the whole directory, add {} without --overlay or a trailing slash",
+        Quote(FormatTreePath(change.path)), FormatAllowOption(GuardRule::kChangeType));
   }
 
   // The result lacks its root catalog if `change` has a source.

@@ -94,7 +94,7 @@ class Source {
   // Whether it is an image from whose configuration ImageOptions has omitted `name`.
   virtual bool HasOmittedSetting(const std::string& /*name*/) const { return false; }
   // Whether digests prove that no entry is missing, as they do for the layers of an image. Such a
-  // source may remove entries without --force although it comes from a pipe.
+  // source may remove entries although it comes from a pipe.
   virtual bool IsProvenComplete() const { return IsImage(); }
   // Fails if this is an incremental or unfinished archive that may lack files which the publish
   // would need.

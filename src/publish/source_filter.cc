@@ -31,8 +31,9 @@ struct Refusals {
     if (type_changes.GetCount() > 0) {
       return FailedPreconditionError(
           "{}; the overlay would change the type of {}; nothing was changed; give the overlay the "
-          "published layout, or use --force to replace these entries",
-          first_type_change.GetStatus(), type_changes.FormatPaths());
+          "published layout, or add {} to replace these entries",
+          first_type_change.GetStatus(), type_changes.FormatPaths(),
+          FormatAllowOption(GuardRule::kChangeType));
     }
     const char* const top_hint =
         has_unreadable_top
@@ -128,8 +129,8 @@ class FilteredSource : public Source {
       } else if (IsLayerWhiteout(item->entry)) {
         return InvalidArgumentError(
             "{} is a whiteout of an image layer, which would delete nothing; publish the whole "
-            "image",
-            Quote(GetPath()));
+            "image, or add {} to publish it as a file",
+            Quote(GetPath()), FormatAllowOption(GuardRule::kWhiteoutFile));
       } else if (IsPrivateImageEntry(item->entry)) {
         stats_.omitted_private_entries.AddPath(GetPath());
         if (item->OpensDirectory()) OmitDirectory();
@@ -170,6 +171,8 @@ class FilteredSource : public Source {
     bool is_matched = false;  // It stays despite --exclude, but its new entries do not.
   };
 
+  bool Allows(GuardRule rule) const { return filter_.allowed_rules.Contains(rule); }
+
   // Returns the current item's path in the repository.
   std::string GetPath() const {
     if (filter_.path.empty() && !relative_path_.empty()) return relative_path_;
@@ -207,7 +210,7 @@ class FilteredSource : public Source {
 
   bool IsLayerWhiteout(const Entry& entry) const {
     return !levels_.empty() && levels_.back().overlay_base != nullptr && entry.is_file() &&
-           entry.size == 0 && entry.name.starts_with(".wh.") && !filter_.force;
+           entry.size == 0 && entry.name.starts_with(".wh.") && !Allows(GuardRule::kWhiteoutFile);
   }
 
   // Nearly every image has private entries, which an unprivileged job could not read anyway.
@@ -276,7 +279,7 @@ class FilteredSource : public Source {
     } else if (item.is_implied) {
       return FailedPreconditionError("the overlay would write through {}, which is a {}",
                                      Quote(GetPath()), GetTypeName(base));
-    } else if (entry.type != base.type && !filter_.force) {
+    } else if (entry.type != base.type && !Allows(GuardRule::kChangeType)) {
       refusals_->first_type_change.Update(
           FailedPreconditionError("{} is a {}, but a {} in the source", Quote(GetPath()),
                                   GetTypeName(base), GetTypeName(entry)));
@@ -289,12 +292,13 @@ class FilteredSource : public Source {
   Status AcceptOwnerOnlyTop(const Entry& entry) {
     stats_.owner_only_tops.AddPath(GetPath());
     const Entry* replaced = filter_.replaced_entry.get();
-    if (filter_.force || !IsDirectory(replaced) || IsOwnerOnly(*replaced)) return OkStatus();
+    if (Allows(GuardRule::kPrivateTop) || !IsDirectory(replaced) || IsOwnerOnly(*replaced))
+      return OkStatus();
     return FailedPreconditionError(
         "{} has mode {:04o}, and would get mode {:04o} from the source's top directory, which "
         "locks out all other users; nothing was changed; open that directory with --readable-top, "
-        "or keep its mode with --force",
-        Quote(GetPath()), replaced->mode, entry.mode);
+        "or keep its mode with {}",
+        Quote(GetPath()), replaced->mode, entry.mode, FormatAllowOption(GuardRule::kPrivateTop));
   }
 
   Status ApplyModePolicy(SourceItem& item) {

@@ -12,6 +12,7 @@
 #include "publish/exclude_patterns.h"
 #include "publish/private_key_detector.h"
 #include "publish/publish_stats.h"
+#include "publish/review/guard_rules.h"
 #include "publish/source.h"
 
 namespace zenith {
@@ -38,7 +39,7 @@ struct SourceFilter {
   EntryPtr overlay_base;
   std::set<std::string> removed_paths;  // What the same revision removes from `overlay_base` first.
   EntryPtr replaced_entry;              // Otherwise, the published entry that the source replaces.
-  bool force = false;
+  GuardRuleSet allowed_rules;
   // For a transaction, its directory, at or above or below `path`. Patterns start there.
   std::optional<TreePath> transaction_path;
 };

@@ -1,6 +1,7 @@
 #include "publish/tar_source.h"
 
 #include "base/text.h"
+#include "publish/review/guard_rules.h"
 #include "publish/spool.h"
 
 namespace zenith {
@@ -89,14 +90,16 @@ Status TarSource::CheckCompleteness(bool is_overlay) const {
   if (has_unwritten_end_) {
     return FailedPreconditionError(
         "the archive may be truncated: it ends in unwritten zeros, as after an interrupted "
-        "download; nothing was changed; if it is an intact sparse file, use --force");
+        "download; nothing was changed; if it is an intact sparse file, add {}",
+        FormatAllowOption(GuardRule::kIncompleteArchive));
   }
   if (IsImage() || !(is_overlay ? renames_directories_ : omits_files_)) return OkStatus();
   return FailedPreconditionError(
-      "it is an incremental archive, and {}; nothing was changed; publish a full archive, or use "
-      "--force to publish only its members",
+      "it is an incremental archive, and {}; nothing was changed; publish a full archive, or add "
+      "{} to publish only its members",
       is_overlay ? "renames a directory, which an overlay cannot do"
-                 : "lists files that it does not contain");
+                 : "lists files that it does not contain",
+      FormatAllowOption(GuardRule::kIncompleteArchive));
 }
 
 Status TarSource::LoadLayer(std::unique_ptr<ArchiveInput> input) {

@@ -71,11 +71,9 @@ StatusOr<bool> HasLaterExpiry(const CheckTarget& target, const TreeReader& reade
   ZENITH_ASSIGN_OR_RETURN(const Manifest current, DecodeManifest(text));
   if (current.revision <= checked_revision) return false;
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, current.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const auto records,
-                          index.ListRevisions(current.revision - checked_revision));
-  return std::ranges::any_of(records, [&](const RevisionRecord& record) {
-    return record.revision > checked_revision && record.description.starts_with("expire ");
-  });
+  ZENITH_ASSIGN_OR_RETURN(auto records, index.ListRevisions(current.revision - checked_revision));
+  std::erase_if(records, [&](const auto& record) { return record.revision <= checked_revision; });
+  return index.HasExpiry(records);
 }
 
 // Fails with kAborted if a purge or gc may have deleted objects that the manifest reaches.

@@ -54,9 +54,10 @@ class LogRebaser {
     for (const TreePath& path : options.replaced_paths) {
       ZENITH_RETURN_IF_ERROR(FindUnseenEntries(options.old_root, new_root, path));
     }
-    // --force may override all refusals, so the message names all.
-    Status refusal = GetRefusal(options);
-    for (const Status& other : {CheckLinkSources(options), CheckOwners(options)}) {
+    // The message names every violated rule.
+    Status refusal;
+    for (const Status& other : {CheckLostPaths(options), CheckUnseenPaths(options),
+                                CheckLinkSources(options), CheckOwners(options)}) {
       if (!other.ok())
         refusal = refusal.ok() ? other : FailedPreconditionError("{}; {}", refusal, other);
     }
@@ -227,7 +228,7 @@ class LogRebaser {
   Status CheckLinkSources(const RebaseOptions& options) const {
     if (changed_link_sources_.GetCount() == 0) return OkStatus();
     const std::string paths = changed_link_sources_.FormatPaths();
-    if (options.force && !options.can_resume) {
+    if (options.allowed_rules.Contains(GuardRule::kRebaseLinks) && !options.can_resume) {
       LogWarning("the hard links to {} get the current content", paths);
       return OkStatus();
     }
@@ -236,44 +237,53 @@ class LogRebaser {
         options.can_resume
             ? "has replaced; the work is kept: resume it without --rebase, and remove the links or "
               "replace them with copies (cp -a)"
-            : "may have replaced; the work is kept: add --force to give them the current content");
+            : fmt::format(
+                  "may have replaced; the work is kept: add {} to give them the current content",
+                  FormatAllowOption(GuardRule::kRebaseLinks)));
   }
 
   Status CheckOwners(const RebaseOptions& options) const {
-    if (unknown_owner_paths_.GetCount() == 0 || options.force) return OkStatus();
+    if (unknown_owner_paths_.GetCount() == 0 ||
+        options.allowed_rules.Contains(GuardRule::kRebaseOwner))
+      return OkStatus();
     return FailedPreconditionError(
         "--rebase would give the private content of {} the current owner and group, which another "
         "publish may have changed; the work is kept: check them with `zenith ls -l`, and add "
-        "--force, if necessary with a command that corrects them",
-        unknown_owner_paths_.FormatPaths());
+        "{}, if necessary with a command that corrects them",
+        unknown_owner_paths_.FormatPaths(), FormatAllowOption(GuardRule::kRebaseOwner));
   }
 
-  Status GetRefusal(const RebaseOptions& options) const {
-    if (lost_paths_.GetCount() > 0 && !options.can_resume) {
-      if (!options.force) {
-        return FailedPreconditionError(
-            "--rebase would lose {}, which the transaction renamed or linked and a purge or "
-            "another "
-            "publish has removed; the work is kept: add --force to continue without them{}",
-            lost_paths_.FormatPaths(),
-            unseen_paths_.GetCount() > 0 ? ", and to overwrite " + unseen_paths_.FormatPaths()
-                                         : "");
-      }
-      LogWarning("the rebase drops the new names of {}", lost_paths_.FormatPaths());
-    } else if (lost_paths_.GetCount() > 0) {
+  Status CheckLostPaths(const RebaseOptions& options) const {
+    if (lost_paths_.GetCount() == 0) return OkStatus();
+    if (options.can_resume) {
       return FailedPreconditionError(
           "--rebase would lose {}, which the transaction renamed or linked and another publish has "
           "removed; the work is kept: resume it without --rebase, and remove them or replace them "
           "with copies (cp -a)",
           lost_paths_.FormatPaths());
     }
-    if (unseen_paths_.GetCount() == 0 || options.force) return OkStatus();
+    if (!options.allowed_rules.Contains(GuardRule::kRebaseLinks)) {
+      return FailedPreconditionError(
+          "--rebase would lose {}, which the transaction renamed or linked and a purge or another "
+          "publish has removed; the work is kept: add {} to continue without them",
+          lost_paths_.FormatPaths(), FormatAllowOption(GuardRule::kRebaseLinks));
+    }
+    LogWarning("the rebase drops the new names of {}", lost_paths_.FormatPaths());
+    return OkStatus();
+  }
+
+  Status CheckUnseenPaths(const RebaseOptions& options) const {
+    if (unseen_paths_.GetCount() == 0 ||
+        options.allowed_rules.Contains(GuardRule::kRebaseOverwrite)) {
+      return OkStatus();
+    }
     return FailedPreconditionError(
-        "--rebase would remove or replace {}, which another publish {}; the work is kept: "
-        "{}add --force to overwrite them",
+        "--rebase would remove or replace {}, which another publish {}; the work is kept: {}add {} "
+        "to overwrite them",
         unseen_paths_.FormatPaths(),
         options.can_resume ? "has created" : "may have created or changed",
-        options.can_resume ? "resume it without --rebase and avoid these paths, or " : "");
+        options.can_resume ? "resume it without --rebase and avoid these paths, or " : "",
+        FormatAllowOption(GuardRule::kRebaseOverwrite));
   }
 
   WorkLog& log_;

@@ -9,6 +9,7 @@
 
 #include "catalog/directory_history.h"
 #include "format/key_list.h"
+#include "publish/review/guard_rules.h"
 #include "worker/job/control_client.h"
 #include "worker/job/pinned_mount.h"
 
@@ -225,7 +226,9 @@ StatusOr<std::optional<RevisionRecord>> FindCommittedRevision(const DraftStore& 
   uint64_t previous_revision = base_revision;
   for (std::span remaining(records); !remaining.empty(); remaining = remaining.subspan(1)) {
     const RevisionRecord& record = remaining.front();
-    has_expired_revisions |= MayFollowExpiredRevisions(previous_revision, remaining);
+    ZENITH_ASSIGN_OR_RETURN(const bool may_follow_expiry,
+                            MayFollowExpiredRevisions(index, previous_revision, remaining));
+    has_expired_revisions |= may_follow_expiry;
     previous_revision = record.revision;
     if (std::ranges::count(state.publish_ids, record.publish_id) == 0) continue;
     ZENITH_ASSIGN_OR_RETURN(
@@ -236,21 +239,22 @@ StatusOr<std::optional<RevisionRecord>> FindCommittedRevision(const DraftStore& 
     if (is_own) return record;
     foreign_record = &record;
   }
-  constexpr std::string_view kAdvice =
-      "if the repository lacks its changes, add --force and a new --publish-id";
+  const std::string advice =
+      fmt::format("if the repository lacks its changes, add {} and a new --publish-id",
+                  FormatAllowOption(GuardRule::kRepeatWork));
   // The origin keeps the ids of publishers apart, and the work does not record its publisher.
   if (foreign_record != nullptr) {
     return FailedPreconditionError(
         "this work may be committed already, as revision {} of publisher {}, which has its publish "
         "id {}; resume it with that publisher's key; {}",
         foreign_record->revision, Quote(foreign_record->publisher), foreign_record->publish_id,
-        kAdvice);
+        advice);
   }
   if (!has_expired_revisions) return std::nullopt;
   return FailedPreconditionError(
       "this work may be committed already, as publish id {}, and the revisions after {} that would "
       "tell have expired; {}",
-      state.publish_ids.back(), base_revision, kAdvice);
+      state.publish_ids.back(), base_revision, advice);
 }
 
 StatusOr<EntryPtr> FindRevisionRoot(const DraftStore& store, uint64_t revision) {

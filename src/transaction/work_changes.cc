@@ -162,7 +162,8 @@ std::set<TreePath> ListRenamedDirectories(WorkLog& log) {
   return paths;
 }
 
-Status CheckOverlapWithWork(WorkLog& log, const PathChange& change, bool force) {
+Status CheckOverlapWithWork(WorkLog& log, const PathChange& change,
+                            const GuardRuleSet& allowed_rules) {
   const std::string path = Quote(FormatTreePath(change.path));
   if (change.type == PathChange::Type::kRemove) {
     if (!HasMovedAncestor(log, change.path)) return OkStatus();
@@ -171,11 +172,12 @@ Status CheckOverlapWithWork(WorkLog& log, const PathChange& change, bool force) 
         "--remove, and let the command remove it",
         path);
   }
-  if (force || !HasWrittenChildren(log, change.path)) return OkStatus();
+  if (allowed_rules.Contains(GuardRule::kDiscardWork) || !HasWrittenChildren(log, change.path))
+    return OkStatus();
   return FailedPreconditionError(
       "--add or --symlink replaces {}, and would discard what the command has written there; "
-      "nothing was published; if that is intended, use --force",
-      path);
+      "nothing was published; if that is intended, add {}",
+      path, FormatAllowOption(GuardRule::kDiscardWork));
 }
 
 StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, WorkLog& log,

@@ -15,8 +15,9 @@ StatusOr<std::vector<PathChange>> ListWorkChanges(const TransactionBase& base, W
                                                   bool keeps_modes);
 
 // Fails if `change`, from an option, would miss an entry that the commands of `log` have moved or,
-// unless `force`, would discard what they have written.
-Status CheckOverlapWithWork(WorkLog& log, const PathChange& change, bool force);
+// unless that is allowed, would discard what they have written.
+Status CheckOverlapWithWork(WorkLog& log, const PathChange& change,
+                            const GuardRuleSet& allowed_rules);
 
 // Returns the base paths of the directories that the view has under another name or parent.
 std::set<TreePath> ListRenamedDirectories(WorkLog& log);

@@ -19,4 +19,4 @@ def test_replacing_all_releases_of_a_platform_needs_force(cluster, release):
         result = run_zenith("transaction", cluster.origin.url, directory, "--key",
                             cluster.publisher_key, "--", "sh", "-ec", script,
                             expected_exit_code=None)
-        assert result.returncode == 1 and "--force" in result.stderr, directory
+        assert result.returncode == 1 and "--allow" in result.stderr, directory

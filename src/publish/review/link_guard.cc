@@ -7,6 +7,7 @@
 #include "base/thread_pool.h"
 #include "catalog/tree_diff.h"
 #include "catalog/tree_shape.h"
+#include "publish/review/link_resolver.h"
 #include "publish/tuning.h"
 
 namespace zenith {
@@ -18,71 +19,6 @@ using namespace publish_tuning;
 // level. Only the publisher runs it, so it delays no other commit.
 constexpr uint64_t kMaxSearchedEntryCount = 1'000'000;
 constexpr size_t kMaxSearchedDepth = 32;
-
-enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };
-
-// Follows symlinks in one tree, as a mount would.
-class LinkResolver {
- public:
-  LinkResolver(const TreeReader& reader, EntryPtr root) : reader_(reader), root_(std::move(root)) {}
-
-  // A directory without any file counts as kNothing.
-  StatusOr<LinkTarget> ResolvePath(const TreePath& path) {
-    return Walk({path.rbegin(), path.rend()});
-  }
-
- private:
-  // Looks up `names`, the last one first, from the root.
-  StatusOr<LinkTarget> Walk(std::vector<std::string> names) {
-    std::vector<EntryPtr> ancestors = {root_};
-    while (!names.empty()) {
-      const std::string name = std::move(names.back());
-      names.pop_back();
-      if (!ancestors.back()->is_directory()) return LinkTarget::kNothing;
-      // Each worker expands a variant differently, so only the names before it are checked.
-      if (symlink_count_ > 0 && name.find("$(") != std::string::npos) break;
-      if (name.empty() || name == ".") continue;
-      if (name == "..") {
-        ancestors.pop_back();
-        if (ancestors.empty()) return LinkTarget::kOutsideRepository;
-        continue;
-      }
-      ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader_.LookUp(*ancestors.back(), name));
-      if (child == nullptr) return LinkTarget::kNothing;
-      if (!child->is_symlink()) {
-        ancestors.push_back(std::move(child));
-        continue;
-      }
-      if (++symlink_count_ > kMaxSymlinkCount) return LinkTarget::kNothing;
-      const std::vector<std::string_view> components = SplitText(child->symlink_target, '/');
-      names.insert(names.end(), components.rbegin(), components.rend());
-      if (child->symlink_target.starts_with('/')) {
-        return WalkAbsoluteTarget(std::move(names), components.size(),
-                                  ancestors.size() > 1 ? ancestors[1]->name : "");
-      }
-    }
-    if (!ancestors.back()->is_directory()) return LinkTarget::kFile;
-    ZENITH_ASSIGN_OR_RETURN(const bool has_files, HasFiles(reader_, ancestors.back().get(),
-                                                           kMaxLinkedEmptyDirectoryCount));
-    return has_files ? LinkTarget::kDirectory : LinkTarget::kNothing;
-  }
-
-  // The last `component_count` of `names` are an absolute target. The mount point is unknown, so
-  // this tries each suffix that starts with `top_name`, the link's top-level directory, if any.
-  StatusOr<LinkTarget> WalkAbsoluteTarget(std::vector<std::string> names, size_t component_count,
-                                          const std::string& top_name) {
-    for (; component_count > 0; --component_count, names.pop_back()) {
-      if (top_name.empty() ? !IsValidName(names.back()) : names.back() != top_name) continue;
-      ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, Walk(names));
-      if (target != LinkTarget::kNothing) return target;
-    }
-    return LinkTarget::kOutsideRepository;
-  }
-
-  const TreeReader& reader_;
-  const EntryPtr root_;
-  int symlink_count_ = 0;
-};
 
 std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
   return fmt::format("symlink {} with target {} would lead to no file of the repository",

@@ -1,5 +1,5 @@
 // Finds symlinks such as `latest` that a change would leave without a release behind them.
-// docs/release-managers.md states the rules.
+// docs/guards.md states the rules.
 #pragma once
 
 #include <absl/functional/function_ref.h>

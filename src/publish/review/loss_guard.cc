@@ -1,146 +1,113 @@
 #include "publish/review/loss_guard.h"
 
-#include <algorithm>
+#include <fmt/format.h>
 
-#include "catalog/tree_diff.h"
+#include <algorithm>
+#include <array>
+
 #include "catalog/tree_shape.h"
+#include "publish/review/path_difference.h"
 #include "publish/review/rollback_scope.h"
-#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
 using Type = Operation::Type;
 
-StatusOr<bool> IsEmptied(const TreeReader& reader, const Entry* before, const Entry* after) {
-  constexpr uint64_t kLimit = publish_tuning::kMaxReplacedEmptyDirectoryCount;
-  ZENITH_ASSIGN_OR_RETURN(const bool keeps_files, HasFiles(reader, after, kLimit));
-  return keeps_files ? false : HasFiles(reader, before, kLimit);
+// What a rule examines. The entry at the operation's path existed before.
+struct RuleInput : PathDifference {
+  bool IsRemoval() const { return operation.type == Type::kRemove; }
+  bool ChangesType() const { return after != nullptr && after->type != before->type; }
+
+  const TreeChange& target;
+  const Manifest& head;
+  const Operation& operation;
+  const LossGuardOptions& options;
+};
+
+// Each of these returns the rest of a sentence whose subject is the path, or "" if its rule holds.
+
+StatusOr<std::string> DescribeRootRemoval(const RuleInput& input) {
+  const bool is_replaced = input.operation.type == Type::kPut && input.loses_most_subdirectories;
+  return (input.IsRemoval() || is_replaced) && input.operation.path.empty() ? "is the whole tree"
+                                                                            : "";
 }
 
-// Counts the direct subdirectories that are removed, replaced by another type, or emptied, apart
-// from the `renamed_names` of a transaction.
-StatusOr<uint64_t> CountLostSubdirectories(
-    const TreeChange& change,
-    const std::optional<std::set<std::string>>& renamed_names = std::nullopt) {
-  uint64_t lost_count = 0;
-  const auto visit = [&](const TreePath& path, const Entry* before,
-                         const Entry* after) -> StatusOr<bool> {
-    if (path.empty() || !IsDirectory(before)) return path.empty();
-    // The metadata of a Python package gets a new name in each upgrade.
-    const std::string& name = path.front();
-    if (renamed_names && (renamed_names->contains(name) || name.ends_with(".dist-info") ||
-                          name.ends_with(".egg-info"))) {
-      return false;
-    }
-    ZENITH_ASSIGN_OR_RETURN(const bool is_emptied, IsEmptied(change.reader, before, after));
-    if (is_emptied || !IsDirectory(after)) ++lost_count;
-    return false;
-  };
-  ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));
-  return lost_count;
+StatusOr<std::string> DescribeEmptiedDirectory(const RuleInput& input) {
+  return !input.IsRemoval() && input.is_emptied ? "would be left without any file" : "";
 }
 
-bool IsMajorLoss(uint64_t lost_count, uint64_t total_count, bool is_root) {
-  return lost_count >= (is_root ? 1 : 2) && 2 * lost_count > total_count;
+StatusOr<std::string> DescribeTypeChange(const RuleInput& input) {
+  if (!input.ChangesType()) return "";
+  return fmt::format("is a {}, and would become a {}", GetTypeName(*input.before),
+                     GetTypeName(*input.after));
 }
 
-StatusOr<bool> LosesMostSubdirectories(TreeChange change, bool is_root) {
-  while (true) {
-    ZENITH_ASSIGN_OR_RETURN(const uint64_t lost_count, CountLostSubdirectories(change));
-    if (lost_count == 0) return false;
-    ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
-    if (is_root || before.count > 1) return IsMajorLoss(lost_count, before.count, is_root);
-    // Compare one level deeper: the only subdirectory may hold every release, as "x86_64" does, or
-    // be a renamed release, as "app-1.0" is in the next archive.
-    ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
-    change.before = before.first;
-    change.after = after.count == 1 ? after.first : nullptr;
-  }
-}
-
-// In a transaction, a subdirectory whose name is gone may have been renamed, which keeps the
-// numbers of subdirectories and entries. So can a new release, which `renamed_paths` tells apart.
-StatusOr<bool> LosesMostSubdirectoriesDespiteRenames(const TreeChange& change,
-                                                     const TreePath& top_path,
-                                                     const std::set<TreePath>& renamed_paths) {
-  const bool is_root = top_path.empty();
-  ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(change.reader, change.before));
-  ZENITH_ASSIGN_OR_RETURN(const auto after, CountSubdirectories(change.reader, change.after));
-  if (IsMajorLoss(before.count - std::min(before.count, after.count), before.count, is_root)) {
-    return true;
-  }
-  if (before.IsOneInstallation()) return false;
-  std::set<std::string> renamed_names;
-  for (const TreePath& path : renamed_paths) {
-    if (path.size() == top_path.size() + 1 && HasPathPrefix(path, top_path)) {
-      renamed_names.insert(path.back());
-    }
-  }
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t lost_count,
-                          CountLostSubdirectories(change, renamed_names));
-  if (IsMajorLoss(lost_count, before.count, is_root)) return true;
-  const uint64_t entry_count = change.after ? GetSubtreeCounts(*change.after).entry_count : 0;
-  if (2 * entry_count >= GetSubtreeCounts(*change.before).entry_count) return false;
-  return LosesMostSubdirectories(change, is_root);
-}
-
-StatusOr<bool> RemovesAnyEntry(const TreeChange& change) {
-  ChangeSummary summary;
-  ZENITH_RETURN_IF_ERROR(SummarizeChange(change, {TreePath()}, summary));
-  return summary.removed_count > 0;
-}
-
-// Returns the rest of a sentence whose subject is the target, or "" if the change is ordinary.
-StatusOr<std::string> DescribeLoss(const TreeChange& target, const Manifest& head,
-                                   const Operation& operation, const LossGuardOptions& options) {
-  const bool is_root = operation.path.empty();
-  if (operation.type == Type::kRemove && is_root) return "is the whole tree";
-  if (target.before == nullptr) return "";
+StatusOr<std::string> DescribeWideRollback(const RuleInput& input) {
+  const Operation& operation = input.operation;
+  if (operation.type != Type::kCopy || !input.options.MayBeIncomplete(operation.path)) return "";
   ZENITH_ASSIGN_OR_RETURN(
-      const bool is_major,
-      operation.type == Type::kMerge
-          ? LosesMostSubdirectoriesDespiteRenames(target, operation.path, options.renamed_paths)
-          : LosesMostSubdirectories(target, is_root));
-  if (operation.type == Type::kRemove) {
-    ZENITH_ASSIGN_OR_RETURN(const auto before, CountSubdirectories(target.reader, target.before));
-    // Any subdirectory without a standard name may be a package.
-    if (before.has_software_part && before.installation_part_count == before.count) return "";
-    // Each release may be one file, such as a container image.
-    if (!is_major && before.other_entry_count <= 1) return "";
-    return fmt::format(
-        "has several {}, and its trailing or doubled slash may come from an unset variable",
-        is_major ? "subdirectories" : "files");
-  }
-  ZENITH_ASSIGN_OR_RETURN(const bool is_emptied,
-                          IsEmptied(target.reader, target.before.get(), target.after.get()));
-  if (is_emptied) return "would be left without any file";
-  if (target.after != nullptr && target.after->type != target.before->type) {
-    return fmt::format("is a {}, and would become a {}", GetTypeName(*target.before),
-                       GetTypeName(*target.after));
-  }
-  if (operation.type == Type::kCopy && options.MayBeIncomplete(operation.path)) {
-    ZENITH_ASSIGN_OR_RETURN(const bool is_too_wide, UndoesUnrelatedWork(target, head, operation,
-                                                                        options.rolls_back_to_tag));
-    if (is_too_wide) {
-      return "would lose all later work, whereas --path can restore a single release";
-    }
-  }
-  if (is_major) return "would lose most of its subdirectories";
-  if (std::ranges::count(options.piped_paths, operation.path) == 0) return "";
-  ZENITH_ASSIGN_OR_RETURN(const bool removes_entry, RemovesAnyEntry(target));
-  return removes_entry
+      const bool is_too_wide,
+      UndoesUnrelatedWork(input.target, input.head, operation, input.options.rolls_back_to_tag));
+  return is_too_wide ? "would lose all later work, whereas --path can restore a single release"
+                     : "";
+}
+
+// The rules above cover a directory that is emptied or gets another type.
+StatusOr<std::string> DescribeLostSubdirectories(const RuleInput& input) {
+  const bool is_covered = input.IsRemoval() || input.is_emptied || input.ChangesType();
+  return !is_covered && input.loses_most_subdirectories ? "would lose most of its subdirectories"
+                                                        : "";
+}
+
+StatusOr<std::string> DescribePipeRemoval(const RuleInput& input) {
+  if (std::ranges::count(input.options.piped_paths, input.operation.path) == 0) return "";
+  ChangeSummary summary;
+  ZENITH_RETURN_IF_ERROR(SummarizeChange(input.target, {TreePath()}, summary));
+  return summary.removed_count > 0
              ? "would lose entries, and the program that wrote to the pipe may have failed"
              : "";
 }
 
+// Also applies to a replacement, so that a job which allows another rule for "nightly/$DAY" cannot
+// replace all nightlies.
+StatusOr<std::string> DescribeTrailingSlash(const RuleInput& input) {
+  const Operation& operation = input.operation;
+  if (std::ranges::count(input.options.incomplete_paths, operation.path) == 0 ||
+      operation.path.empty()) {
+    return "";
+  }
+  ZENITH_ASSIGN_OR_RETURN(const auto parts, CountSubdirectories(input.target.reader, input.before));
+  // Any subdirectory without a standard name may be a package.
+  if (parts.has_software_part && parts.installation_part_count == parts.count) return "";
+  // Each release may be one file, such as a container image.
+  const bool loses_files = parts.other_entry_count > 1 && (input.is_emptied || input.ChangesType());
+  if (!input.loses_most_subdirectories && !loses_files) return "";
+  return fmt::format(
+      "has several {}, and its trailing or doubled slash may come from an unset variable",
+      input.loses_most_subdirectories ? "subdirectories" : "files");
+}
+
+struct LossRule {
+  GuardRule rule;
+  StatusOr<std::string> (*describe_violation)(const RuleInput&);
+};
+
+constexpr auto kLossRules = std::to_array<LossRule>({
+    {GuardRule::kRemoveRoot, DescribeRootRemoval},
+    {GuardRule::kEmptyDirectory, DescribeEmptiedDirectory},
+    {GuardRule::kChangeType, DescribeTypeChange},
+    {GuardRule::kWideRollback, DescribeWideRollback},
+    {GuardRule::kRemoveSubdirectories, DescribeLostSubdirectories},
+    {GuardRule::kPipeRemoval, DescribePipeRemoval},
+    {GuardRule::kTrailingSlash, DescribeTrailingSlash},
+});
+
 // False if `operation` is acceptable whatever the trees hold.
 bool NeedsCheck(const Operation& operation, const LossGuardOptions& options) {
-  if (options.force) return false;
+  if (options.AllowsAllRules()) return false;
   if (operation.type == Type::kRemove) return options.MayBeIncomplete(operation.path);
-  if (operation.type == Type::kCopy) {
-    return operation.overwrite && (operation.revision || operation.source_path != operation.path);
-  }
+  if (operation.type == Type::kCopy) return operation.overwrite && !IsReplacementMark(operation);
   return operation.type == Type::kPut || operation.type == Type::kMerge;
 }
 
@@ -160,21 +127,31 @@ bool LossGuardOptions::MayBeIncomplete(const TreePath& path) const {
   return path.empty() || std::ranges::count(incomplete_paths, path) != 0;
 }
 
-Status CheckForLoss(const TreeChange& change, const Manifest& head, const Operation& operation,
-                    const LossGuardOptions& options) {
-  if (!NeedsCheck(operation, options)) return OkStatus();
+StatusOr<std::string> DescribeLoss(const TreeChange& change, const Manifest& head,
+                                   const Operation& operation, const LossGuardOptions& options,
+                                   GuardRuleSet& violated_rules) {
+  if (!NeedsCheck(operation, options)) return "";
   ZENITH_ASSIGN_OR_RETURN(const TreeChange target, change.SelectSubtree(operation.path));
-  ZENITH_ASSIGN_OR_RETURN(const std::string loss, DescribeLoss(target, head, operation, options));
-  if (loss.empty()) return OkStatus();
+  if (target.before == nullptr) return "";
+  ZENITH_ASSIGN_OR_RETURN(PathDifference difference,
+                          ComputePathDifference(target, operation, options.renamed_paths));
+  const RuleInput input{std::move(difference), target, head, operation, options};
+  std::vector<std::string> violations;
+  for (const auto& [rule, describe_violation] : kLossRules) {
+    if (options.Allows(rule)) continue;
+    ZENITH_ASSIGN_OR_RETURN(const std::string violation, describe_violation(input));
+    if (violation.empty()) continue;
+    violated_rules.AddRule(rule);
+    violations.push_back(fmt::format("{} (rule {})", violation, GetRuleName(rule)));
+  }
+  if (violations.empty()) return "";
   ChangeSummary summary;
   ZENITH_RETURN_IF_ERROR(SummarizeChange(change, {operation.path}, summary));
   const PathSample& paths =
       summary.removed_paths.GetCount() > 0 ? summary.removed_paths : summary.modified_paths;
-  return FailedPreconditionError(
-      "{} {}: {} entries would be removed and {} modified, in {}; nothing was changed; if that is "
-      "intended, use --force",
-      Quote(FormatTreePath(operation.path)), loss, summary.removed_count, summary.modified_count,
-      paths.FormatPaths());
+  return fmt::format("{} {}: {} entries would be removed and {} modified, in {}",
+                     Quote(FormatTreePath(operation.path)), fmt::join(violations, ", and "),
+                     summary.removed_count, summary.modified_count, paths.FormatPaths());
 }
 
 }  // namespace zenith

@@ -1,5 +1,5 @@
 // Recognizes changes that are more likely a mistake than an intention, such as those of an unset
-// shell variable or a failed build. docs/release-managers.md states the rules.
+// shell variable or a failed build. docs/guards.md states the rules.
 #pragma once
 
 #include <set>
@@ -8,6 +8,7 @@
 #include "format/change_set.h"
 #include "format/manifest.h"
 #include "publish/review/change_summary.h"
+#include "publish/review/guard_rules.h"
 
 namespace zenith {
 
@@ -18,8 +19,10 @@ struct LossGuardOptions {
   StatusOr<TreePath> ParseTargetPath(std::string_view text);
   // True for the root and for `incomplete_paths`.
   bool MayBeIncomplete(const TreePath& path) const;
+  bool Allows(GuardRule rule) const { return allowed_rules.Contains(rule); }
+  bool AllowsAllRules() const { return allowed_rules == GuardRuleSet::MakeAll(); }
 
-  bool force = false;  // Accepts every change.
+  GuardRuleSet allowed_rules;
   std::vector<TreePath> incomplete_paths;
   std::vector<TreePath> absolute_paths;  // Given with a leading slash, as a local path would be.
   // Replaced from a pipe, which does not carry the exit code of `tar c bin missing`.
@@ -29,9 +32,11 @@ struct LossGuardOptions {
   bool rolls_back_to_tag = false;
 };
 
-// Returns kFailedPrecondition, which says what would be lost, if the effect of `change` at the path
-// of `operation` needs --force. `head` is the revision of change.before.
-Status CheckForLoss(const TreeChange& change, const Manifest& head, const Operation& operation,
-                    const LossGuardOptions& options);
+// Returns a sentence about what `change` would lose at the path of `operation`, and adds the rules
+// that forbid it to `violated_rules`. Returns "" if `options` allow it. `head` is the revision of
+// change.before.
+StatusOr<std::string> DescribeLoss(const TreeChange& change, const Manifest& head,
+                                   const Operation& operation, const LossGuardOptions& options,
+                                   GuardRuleSet& violated_rules);
 
 }  // namespace zenith

@@ -1,5 +1,7 @@
 #include "publish/review/reviewed_commit.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/clock.h"
@@ -65,14 +67,13 @@ class ChangeReviewer {
 
   // Returns whether the tree changes.
   StatusOr<bool> ReviewChange(const LossGuardOptions& guard, ChangeSummary* summary) const {
-    if (!guard.force) ZENITH_RETURN_IF_ERROR(CheckBaseIsAfterPurges());
+    if (!guard.Allows(GuardRule::kPurgedContent)) ZENITH_RETURN_IF_ERROR(CheckBaseIsAfterPurges());
     ZENITH_ASSIGN_OR_RETURN(const TreeChange change, PreviewChange(head_, operations_));
+    ZENITH_RETURN_IF_ERROR(CheckRules(change, guard));
     std::vector<TreePath> paths;
     for (const Operation& operation : operations_) {
-      ZENITH_RETURN_IF_ERROR(CheckForLoss(change, head_, operation, guard));
       if (operation.EditsTree()) paths.push_back(operation.path);
     }
-    if (!guard.force) ZENITH_RETURN_IF_ERROR(CheckLinks(change));
     if (summary != nullptr) ZENITH_RETURN_IF_ERROR(SummarizeChange(change, paths, *summary));
     return *change.before != *change.after;
   }
@@ -149,19 +150,34 @@ class ChangeReviewer {
     }
     return AbortedError(
         "conflict: a copy of revision {} may hold files that were purged up to revision {}; "
-        "nothing "
-        "was committed; remove them from the source, and add --force",
-        base_.revision, head_.purge_revision);
+        "nothing was committed; remove them from the source, and add {}",
+        base_.revision, head_.purge_revision, FormatAllowOption(GuardRule::kPurgedContent));
   }
 
-  Status CheckLinks(const TreeChange& change) const {
-    ZENITH_ASSIGN_OR_RETURN(const auto broken_link,
-                            FindBrokenLink(change, operations_, LinkSearch::kWholeChange));
-    if (!broken_link) return OkStatus();
-    return FailedPreconditionError(
-        "{}; nothing was changed; a relative target starts in the link's directory; correct or "
-        "remove the link in the same command or first, or use --force",
-        *broken_link);
+  // The error names every violated rule, so that one more attempt is enough.
+  Status CheckRules(const TreeChange& change, const LossGuardOptions& guard) const {
+    GuardRuleSet violated_rules;
+    std::vector<std::string> violations;
+    for (const Operation& operation : operations_) {
+      const GuardRuleSet known_rules = violated_rules;
+      ZENITH_ASSIGN_OR_RETURN(std::string loss,
+                              DescribeLoss(change, head_, operation, guard, violated_rules));
+      if (violated_rules != known_rules) violations.push_back(std::move(loss));
+    }
+    if (!guard.Allows(GuardRule::kBrokenSymlink)) {
+      ZENITH_ASSIGN_OR_RETURN(const auto broken_link,
+                              FindBrokenLink(change, operations_, LinkSearch::kWholeChange));
+      if (broken_link) {
+        violated_rules.AddRule(GuardRule::kBrokenSymlink);
+        violations.push_back(fmt::format(
+            "{} (rule {}); a relative target starts in the link's directory; correct or remove the "
+            "link in the same command or first",
+            *broken_link, GetRuleName(GuardRule::kBrokenSymlink)));
+      }
+    }
+    if (violations.empty()) return OkStatus();
+    return FailedPreconditionError("{}; nothing was changed; if that is intended, add {}",
+                                   fmt::join(violations, "; "), violated_rules.FormatAllowOption());
   }
 
   StatusOr<TreeChange> PreviewChange(const Manifest& head, std::span<const Operation> operations,
@@ -197,7 +213,7 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
     if (!status.ok()) return FailedPreconditionError("base revision: {}", status);
   }
   std::optional<bool> changes_tree;
-  if (summary != nullptr || !options.guard.force) {
+  if (summary != nullptr || !options.guard.AllowsAllRules()) {
     if (const StatusOr<bool> review = reviewer.ReviewChange(options.guard, summary); review.ok()) {
       changes_tree = *review;
     } else if (!FindAppliedRecord(draft.origin(), draft.origin().base_manifest())

@@ -19,7 +19,7 @@ struct ReviewOptions {
   std::string message;  // For the revision log; may be empty.
 };
 
-// Computes the tree that `operations` give, refuses it if CheckForLoss or FindBrokenLink does, and
+// Computes the tree that `operations` give, refuses it if DescribeLoss or FindBrokenLink does, and
 // commits with the errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills
 // `summary` unless it is null. Returns kAlreadyExists if the publish id was applied earlier with
 // other content, and kUnknown if that cannot be decided.

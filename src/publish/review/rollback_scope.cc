@@ -47,18 +47,24 @@ StatusOr<std::optional<std::vector<std::string>>> ListSeparateParts(const TreeCh
   return names;
 }
 
-// True if `record` has replaced a directory below `top` that is or holds `scope`, as one release.
-bool IsInReplacedDirectory(const RevisionRecord& record, TreePath top, const TreePath& scope) {
-  return std::ranges::any_of(scope, [&](const std::string& name) {
-    top.push_back(name);
-    return DescribesReplacement(record, top);
+bool ReplacesPath(const OperationLog& log, const TreePath& path) {
+  return std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
+    return operation.ReplacesPath() && operation.path == path;
   });
 }
 
-// Returns the releases and other paths that `change`, the part of `record` at `change_path`,
+// True if `log` has replaced a directory below `top` that is or holds `scope`, as one release.
+bool IsInReplacedDirectory(const OperationLog& log, TreePath top, const TreePath& scope) {
+  return std::ranges::any_of(scope, [&](const std::string& name) {
+    top.push_back(name);
+    return ReplacesPath(log, top);
+  });
+}
+
+// Returns the releases and other paths that `change`, the part of `revision` at `change_path`,
 // touches. A revision may write several, whose common ancestor also holds the work of others.
 StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change, const TreePath& change_path,
-                                           const RevisionRecord& record) {
+                                           uint64_t revision, const OperationLog& log) {
   std::vector<TreePath> scopes;
   for (std::vector<TreePath> pending = {{}}; !pending.empty();) {
     const TreePath top = std::move(pending.back());
@@ -70,9 +76,9 @@ StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change, const TreeP
     ZENITH_ASSIGN_OR_RETURN(const TreeChange scoped, subtree.SelectSubtree(*suffix));
     // Teams share the root of the repository, even if its directories have standard names.
     const bool may_be_installation =
-        !change_path.empty() || !scope.empty() || DescribesReplacement(record, {});
+        !change_path.empty() || !scope.empty() || ReplacesPath(log, {});
     ZENITH_ASSIGN_OR_RETURN(const auto names, ListSeparateParts(scoped, may_be_installation));
-    if (!names || IsInReplacedDirectory(record, change_path, scope)) {
+    if (!names || IsInReplacedDirectory(log, change_path, scope)) {
       scopes.push_back(std::move(scope));
       continue;
     }
@@ -82,7 +88,7 @@ StatusOr<std::vector<TreePath>> FindScopes(const TreeChange& change, const TreeP
     // replacements of all of `change_path` share.
     if (scopes.size() + pending.size() + names->size() > kMaxScopeCount) {
       scopes.emplace_back(scope).push_back(
-          DescribesReplacement(record, change_path) ? "/" : fmt::format("/{}", record.revision));
+          ReplacesPath(log, change_path) ? "/" : fmt::format("/{}", revision));
       continue;
     }
     for (const std::string& name : *names) pending.push_back(JoinTreePaths(scope, {&name, 1}));
@@ -128,11 +134,15 @@ StatusOr<bool> UndoesUnrelatedWork(const TreeChange& target, const Manifest& hea
     ZENITH_ASSIGN_OR_RETURN(commit.before, reader.LoadRoot(records[end - 2].root));
     ZENITH_ASSIGN_OR_RETURN(commit.after, reader.LoadRoot(records[end - 1].root));
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, commit.SelectSubtree(rollback.path));
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(records[end - 1]));
     ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> scopes,
-                            FindScopes(subtree, rollback.path, records[end - 1]));
+                            FindScopes(subtree, rollback.path, revision, log));
     if (scopes.empty()) continue;
     // The difference is then the sum of any number of changes.
-    if (MayFollowExpiredRevisions(records[end - 2].revision, later_records)) return true;
+    ZENITH_ASSIGN_OR_RETURN(
+        const bool may_follow_expiry,
+        MayFollowExpiredRevisions(index, records[end - 2].revision, later_records));
+    if (may_follow_expiry) return true;
     ++change_count;
     if (CoversScopes(scopes, widest_scopes)) {
       widest_scopes = std::move(scopes);

@@ -1,0 +1,33 @@
+// Decides which children of a directory are too old, from what the repository records.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/tree_reader.h"
+#include "format/manifest.h"
+
+namespace zenith {
+
+enum class AgeOrder : uint8_t {
+  kPublished,  // By the revision that last created or replaced the entry.
+  kMtime,
+  kName,  // As by strverscmp(3). It gives no time.
+};
+
+// An entry stays if either limit keeps it. At least one must be set.
+struct RetentionPolicy {
+  AgeOrder order = AgeOrder::kPublished;
+  std::optional<uint64_t> kept_count;
+  std::optional<int64_t> min_kept_unix_seconds;
+};
+
+// Returns the names of those `entries`, children of `directory_path` in `head`, that `policy` does
+// not keep, oldest first. Returns kFailedPrecondition if the records do not decide that.
+StatusOr<std::vector<std::string>> SelectOldEntries(const TreeReader& reader, const Manifest& head,
+                                                    const TreePath& directory_path,
+                                                    const std::vector<Entry>& entries,
+                                                    const RetentionPolicy& policy);
+
+}  // namespace zenith

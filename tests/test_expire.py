@@ -1,0 +1,156 @@
+"""zenith expire removes old entries, spares what symlinks need, and refuses if it cannot tell."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from harness.trees import write_tree
+from test_publish_guards import RELEASE, get_refusal, list_names
+
+
+@pytest.fixture(autouse=True)
+def start_origin(cluster):
+    cluster.start_origin()
+
+
+def publish_nightlies(cluster, names="1234"):
+    for name in names:
+        cluster.publish(RELEASE, f"sw/nightly/{name}")
+
+
+def run_expire(cluster, *options):
+    return json.loads(
+        cluster.run_publisher_command("expire", "sw/nightly", "--json", *options).stdout)
+
+
+def write_dated_tree(directory, mtimes):
+    write_tree(directory, {f"{name}/file": name for name in mtimes})
+    for name, mtime in mtimes.items():
+        os.utime(directory / name, (mtime, mtime))
+    return directory
+
+
+@pytest.mark.sanitizers
+def test_keeps_the_entries_that_were_created_or_replaced_last(cluster):
+    publish_nightlies(cluster, ["Mon", "Tue", "Wed", "Thu", "Mon"])
+    cluster.publish({"Tue/hotfix": "1", "README": "1", ".hidden/a": "1"}, "sw/nightly", "--overlay")
+    expected_paths = ["/sw/nightly/Tue", "/sw/nightly/Wed"]
+    assert run_expire(cluster, "--keep-last=2", "--dry-run")["expired_paths"] == expected_paths
+    assert cluster.origin.get_revision() == 6
+    assert run_expire(cluster, "--keep-last=2")["expired_paths"] == expected_paths
+    assert list_names(cluster, "sw/nightly") == [".hidden", "Mon", "README", "Thu"]
+    assert not run_expire(cluster, "--keep-last=2")["changed"]
+    assert cluster.origin.get_revision() == 7
+
+
+def test_age_counts_from_the_publish_unless_the_mtime_is_requested(cluster, tmp_path):
+    cluster.publish(write_dated_tree(tmp_path / "source", {"a": 3, "b": 2, "c": 1}), "sw/nightly")
+    publish_nightlies(cluster, "d")
+    assert run_expire(cluster, "--older-than=30d")["expired_paths"] == []
+    options = ["--older-than=30d", "--sort-by=mtime"]
+    assert run_expire(cluster, *options, "--keep-last=3")["expired_paths"] == ["/sw/nightly/c"]
+    run_expire(cluster, *options)
+    assert list_names(cluster, "sw/nightly") == ["d"]
+    assert "--allow empty-directory" in get_refusal(
+        cluster, "expire", "sw/nightly", "--older-than=0s")
+    run_expire(cluster, "--older-than=0s", "--allow=empty-directory")
+    assert list_names(cluster, "sw/nightly") == []
+
+
+@pytest.mark.parametrize("mtimes", [{"v9": 2, "v10": 1}, {"v9": 1, "v10": 1}])
+def test_order_within_one_revision_is_not_guessed(cluster, tmp_path, mtimes):
+    cluster.publish(write_dated_tree(tmp_path / "source", mtimes), "sw/nightly")
+    assert "cannot tell whether" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+    run_expire(cluster, "--keep-last=1", "--sort-by=name")
+    assert list_names(cluster, "sw/nightly") == ["v10"]
+
+
+def test_publish_time_that_gc_has_expired_is_not_guessed(cluster, tmp_path):
+    for index in (1, 2):
+        source = write_dated_tree(tmp_path / f"source{index}", {f"v{index}": index})
+        cluster.publish(source / f"v{index}", f"sw/nightly/v{index}")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert "gc has expired" in get_refusal(cluster, "expire", "sw/nightly", "--older-than=30d")
+    assert run_expire(cluster, "--keep-last=1")["expired_paths"] == ["/sw/nightly/v1"]
+
+
+@pytest.mark.parametrize("link_path, target", [
+    ("sw/nightly/stable", "2"),
+    ("views/deep/tool", "../../sw/nightly/2/bin/tool"),
+    ("views/absolute", "/cvmfs/sw.example.org/sw/nightly/2/lib"),
+    ("views/indirect", "../alias/2"),
+    ("views/variant", "../sw/nightly/2/$(ARCH)"),
+    ("views/default", "$(VIEW:-../sw/nightly/2)"),
+    ("sw/nightly/4/lib/old", "../../2/lib/library"),
+])
+def test_entry_that_a_symlink_needs_is_spared(cluster, link_path, target):
+    publish_nightlies(cluster)
+    cluster.publish({link_path: Path(target), "alias": Path("sw/nightly"), "other/1": "",
+                     "other/link": Path("1")}, "/", "--overlay")
+    assert run_expire(cluster, "--keep-last=1")["spared"] == [
+        {"path": "/sw/nightly/2", "symlink": f"/{link_path}"}]
+    assert [name for name in list_names(cluster, "sw/nightly") if name.isdigit()] == ["2", "4"]
+
+
+def test_symlinks_of_old_entries_count_only_if_those_are_spared(cluster):
+    publish_nightlies(cluster, "12345")
+    cluster.publish({"stable": Path("3"), "3/base": Path("../1"), "4/base": Path("../2")},
+                    "sw/nightly", "--overlay")
+    run_expire(cluster, "--keep-last=1")
+    assert list_names(cluster, "sw/nightly") == ["1", "3", "5", "stable"]
+
+
+def test_variable_that_selects_the_entry_is_refused(cluster):
+    publish_nightlies(cluster)
+    cluster.run_publisher_command("publish", "--symlink=sw/selected=nightly/$(DAY:-2)")
+    message = get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+    assert '"/sw/selected"' in message and "--allow broken-symlink" in message
+    run_expire(cluster, "--keep-last=1", "--allow=broken-symlink")
+    assert list_names(cluster, "sw/nightly") == ["2", "4"]
+
+
+def test_tree_that_is_too_large_to_search_needs_a_scope(cluster):
+    publish_nightlies(cluster)
+    cluster.publish({str(index): "" for index in range(100)}, "level0")
+    for level in range(8):
+        for name in "abcd":
+            cluster.run_publisher_command("cp", f"level{level}", f"level{level + 1}/{name}")
+    cluster.run_publisher_command("publish", "--symlink=views/a=../sw/nightly/1",
+                                  "--symlink=sw/nightly/b=2")
+    arguments = ["expire", "sw/nightly", "--keep-last=1"]
+    assert "--symlinks-in" in get_refusal(cluster, *arguments, "--force")
+    assert "no directory" in get_refusal(cluster, *arguments, "--symlinks-in=veiws")
+    assert run_expire(cluster, "--keep-last=1", "--symlinks-in=views")["expired_paths"] == [
+        "/sw/nightly/3"]
+
+
+def test_files_expire_only_by_a_pattern(cluster, tmp_path):
+    for name in ("README", "b.sif", "a.sif"):
+        cluster.publish(write_tree(tmp_path / "source", {name: name}) / name, f"sw/nightly/{name}")
+    assert "--match" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+    run_expire(cluster, "--keep-last=1", "--match=*.sif")
+    assert list_names(cluster, "sw/nightly") == ["README", "a.sif"]
+
+
+def test_repetition_with_a_publish_id_removes_nothing_else(cluster):
+    publish_nightlies(cluster, "12")
+    first = run_expire(cluster, "--keep-last=1", "--publish-id=x")
+    publish_nightlies(cluster, "3")
+    assert run_expire(cluster, "--keep-last=1", "--publish-id=x") == {
+        **first, "already_applied": True}
+    assert list_names(cluster, "sw/nightly") == ["2", "3"]
+    assert "another change" in get_refusal(cluster, "expire", "sw", "--keep-last=1",
+                                           "--publish-id=x")
+
+
+def test_bad_arguments_change_nothing(cluster):
+    publish_nightlies(cluster, "12")
+    cluster.publish(RELEASE, "sw/app", "--symlink=other/link=../sw")
+    for path, expected in (("sw/", "trailing-slash"), ("/", "remove-root"), ("absent", "not exist"),
+                           ("other/link", "is a symlink")):
+        assert expected in get_refusal(cluster, "expire", path, "--keep-last=0")
+    for options in ([], ["--keep-last="], ["--keep-last=-1"], ["--older-than=1d", "--sort-by=name"],
+                    ["--keep-last=1", "--match="], ["--keep-last=1", "--match=a/b"]):
+        cluster.run_publisher_command("expire", "sw/nightly", *options, expected_exit_code=2)
