@@ -39,7 +39,7 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
   return trust;
 }
 
-Option& AddClientOptions(Command& command, ClientOptions& options) {
+Option& AddClientOptions(Command& command, ClientOptions& options, bool needs_cache) {
   Option& trust = AddSourceOptions(command, options.fetch, options.trusted_root);
   command
       .AddCustomOption("--cache", "DIR", "Directory of the disk cache",
@@ -48,7 +48,7 @@ Option& AddClientOptions(Command& command, ClientOptions& options) {
                          options.cache_directory = std::filesystem::absolute(path, error);
                          return error ? ErrnoError(error.value(), Quote(path)) : OkStatus();
                        })
-      .SetRequired();
+      .required = needs_cache;
   command.AddNegatedFlag("--pin-replicas", options.follows_published_replicas,
                          "Use only the given URLs, not the repository's published replicas");
   command.AddByteSizeOption("--cache-size", options.cache_bytes, "Size limit of the disk cache");

@@ -12,6 +12,6 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
 
 // Adds the source options, and --cache (made absolute), --cache-size and --no-prefetch. Returns
 // --trust.
-Option& AddClientOptions(Command& command, ClientOptions& options);
+Option& AddClientOptions(Command& command, ClientOptions& options, bool needs_cache = true);
 
 }  // namespace zenith

@@ -61,6 +61,7 @@ Status StoreValue(const toml::node& node, std::string_view content, const Option
 StatusOr<const Option*> FindOption(const Command& command, std::string_view key) {
   std::vector<std::string> known_keys;
   for (const Option& option : command.options()) {
+    if (!option.IsPositional() && option.names.find("--") == std::string::npos) continue;
     known_keys.push_back(GetConfigKey(option));
     if (known_keys.back() == NormalizeKey(std::string(key))) return &option;
   }

@@ -49,6 +49,8 @@ StatusOr<nlohmann::json> ReloadWithChanges(const std::string& mount_point,
         mount_point);
   }
   const auto current_arguments = status["arguments"].get<ArgumentMap>();
+  if (current_arguments.contains("--at"))
+    return FailedPreconditionError("the options of `zenith exec` cannot change");
   ArgumentMap arguments = current_arguments;
   for (const auto& [name, values] : changes) {
     arguments[name] = values;

@@ -224,10 +224,10 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
     log->AddWarning(std::string(GetMessage(error)));
   };
   ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
-  ZENITH_ASSIGN_OR_RETURN(auto disk,
-                          OpenWorkerCache(options.cache_directory, options.cache_bytes,
-                                          options.allows_direct_cache_writes,
-                                          /*may_be_read_only=*/options.start_from_record));
+  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
+                                                     options.allows_direct_cache_writes,
+                                                     /*may_be_read_only=*/options.start_from_record,
+                                                     options.waits_for_cache_lock));
   options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);
   // Null until the client exists. The client stops `fetcher` before it destroys its members.
   const auto opened_client = std::make_shared<std::atomic<const ClientImpl*>>();

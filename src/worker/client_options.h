@@ -24,6 +24,7 @@ struct ClientOptions {
   std::string cache_directory;  // Created if missing.
   uint64_t cache_bytes = 20 * kGiB;
   bool allows_direct_cache_writes = true;  // See CacheWriter.
+  bool waits_for_cache_lock = true;        // See OpenWorkerCache.
   std::string tag;                         // The tag for Client::GetTagFollower, or empty.
   // Read-ahead, catalog prefetch, hints and access profiles. See docs/prefetch.md.
   bool enable_speculation = true;

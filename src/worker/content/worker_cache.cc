@@ -117,7 +117,7 @@ std::string GetSubdirectoryName(int index) { return fmt::format("data-{}", index
 
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes, bool allows_direct_writes,
-                                                     bool may_be_read_only) {
+                                                     bool may_be_read_only, bool waits_for_lock) {
   std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
   const auto get_path = [&](int index) { return directory + "/" + GetSubdirectoryName(index); };
   const auto open_writable_layer = [&](int index, std::chrono::milliseconds lock_timeout) {
@@ -130,7 +130,8 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
          .file_system = file_system.get()});
   };
   int own_index = 0;
-  auto own = open_writable_layer(own_index, kLockTimeout);
+  auto own =
+      open_writable_layer(own_index, waits_for_lock ? kLockTimeout : std::chrono::milliseconds(0));
   while (absl::IsFailedPrecondition(own.status()) && own_index + 1 < kMaxSubdirectoryCount) {
     LogWarning("another process uses {}; trying the next directory, which has its own size limit",
                Quote(get_path(own_index)));

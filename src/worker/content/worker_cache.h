@@ -14,11 +14,13 @@ namespace zenith {
 // still exiting, or is kept alive by a container. Those that no process writes to count towards
 // `max_bytes`, and new entries evict theirs first.
 //
-// With `may_be_read_only`, it also succeeds if no subdirectory can be written.
+// With `may_be_read_only`, it also succeeds if no subdirectory can be written. With
+// `waits_for_lock`, it gives the daemon of an earlier mount time to release the first one.
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes,
                                                      bool allows_direct_writes = true,
-                                                     bool may_be_read_only = false);
+                                                     bool may_be_read_only = false,
+                                                     bool waits_for_lock = true);
 
 // True if a process that opens the cache in `directory` now would find the entry `hash`.
 bool IsInWorkerCache(const std::string& directory, const Hash& hash);

@@ -235,7 +235,7 @@ bool ControlServer::IsTreeGenuine(uint64_t number, uint32_t user_id) const {
 
 StatusOr<nlohmann::json> ControlServer::SwitchRevision(const Node& node,
                                                        Cancellation& cancellation) {
-  if (!node.is_live())
+  if (!node.is_live() || !hooks_.allows_switches)
     return FailedPreconditionError("this mount is pinned to revision {}", node.revision.number);
   const Status refresh_status = context_.client().RefreshAndCheckReplicas();
   ZENITH_RETURN_IF_ERROR(policy_.SwitchOnCommand(cancellation));

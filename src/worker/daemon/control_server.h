@@ -20,6 +20,7 @@ struct ControlHooks {
   std::function<void(nlohmann::json& status)> add_status;
   std::function<Status(const std::vector<std::string>& arguments)> request_reload;
   SharedState* state = nullptr;  // Required with `request_reload`.
+  bool allows_switches = true;
 };
 
 // Answers the control channel (see control_message.h). Any user who can open the mount may send

@@ -43,7 +43,10 @@ void DaemonProcess::WaitForUnmount(const std::function<void()>& run_maintenance)
   CallBroker({BrokerOperation::kReportReady}).IgnoreError();
   const sigset_t signals = MakeSignalSet({kUnmountSignal});
   const timespec maintenance_interval = {.tv_sec = 1, .tv_nsec = 0};
-  while (sigtimedwait(&signals, nullptr, &maintenance_interval) != kUnmountSignal) {
+  // A scheduler may send this signal to all processes of a job, which include its own mount's.
+  for (siginfo_t information = {};
+       sigtimedwait(&signals, &information, &maintenance_interval) != kUnmountSignal ||
+       (information.si_pid != getpid() && information.si_pid != supervisor_pid_);) {
     CheckBrokerConnection();
     run_maintenance();
   }
@@ -68,7 +71,7 @@ void DaemonProcess::RecordStartError(const Status& status) const {
   GetMessage(status).copy(state_.start_error.data(), state_.start_error.size() - 1);
 }
 
-void DaemonProcess::ReportUnmount() { kill(getpid(), kUnmountSignal); }
+void DaemonProcess::ReportUnmount(pid_t daemon_pid) { kill(daemon_pid, kUnmountSignal); }
 
 Status DaemonProcess::RequestReload(const std::vector<std::string>& arguments) {
   std::string packet;

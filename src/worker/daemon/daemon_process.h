@@ -43,7 +43,7 @@ class DaemonProcess {
   void RecordStartError(const Status& status) const;
 
   // Thread-safe.
-  static void ReportUnmount();
+  static void ReportUnmount(pid_t daemon_pid);
   // Asks the supervisor, through the broker, to execute the installed program and replace this
   // daemon. Empty `arguments` keep the command line. Thread-safe.
   static Status RequestReload(const std::vector<std::string>& arguments);

@@ -123,14 +123,16 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   const StatusOr<FileDescriptor> clone = CloneDevice(process.device_descriptor());
   options.server.clone_descriptor = clone.ok() ? clone->get() : process.device_descriptor();
   // On one core the job overtakes the stores, which then only add work.
-  if (options.client.enable_speculation && GetCoreCount() > 1) {
+  if (options.client.enable_speculation && GetCoreCount() > 1 &&
+      !options.server.is_external_mount) {
     auto preload_process = PreloadProcess::Start(
         options.server.clone_descriptor, [&] { return DropPrivileges({.identity = identity}); });
     if (!preload_process.ok()) LogWarning("preloading is off: {}", preload_process.status());
     options.server.preload.process = std::move(preload_process).value_or(nullptr);
   }
   const StatusOr<std::unique_ptr<RevisionFloor>> floor =
-      RevisionFloor::Open(options.client, process.mount_point());
+      options.has_revision_floor ? RevisionFloor::Open(options.client, process.mount_point())
+                                 : nullptr;
   if (!floor.ok())
     LogWarning("after a loss of its cache, this mount may go back: {}", floor.status());
   options.client.floor = floor.ok() ? floor->get() : nullptr;
@@ -150,6 +152,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   // A LAN round trip takes several times as long as a job takes between two requests.
   options.client.fetch.max_poll_time = 4 * options.server.max_poll_time;
   options.client.start_from_record = is_restart;
+  options.client.waits_for_cache_lock = is_restart || !options.launch.serves_one_job;
   options.client.needs_current_revision = !is_restart && !options.server.switch_automatically;
   options.client.live_revision_number = process.state().nodes.GetLiveRevision().number;
   options.client.live_root = process.state().nodes.GetLiveRevision().root;
@@ -166,9 +169,10 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
 
   options.server.mount_point = process.mount_point();
   options.server.may_have_anonymous_callers =
+      !options.server.is_external_mount &&
       MayHaveAnonymousCallers(options.server.allows_other_users);
   options.server.fail_pending_requests = process.is_crash_looping();
-  options.server.on_unmount = &DaemonProcess::ReportUnmount;
+  options.server.on_unmount = [] { DaemonProcess::ReportUnmount(getpid()); };
   options.server.hooks = MakeControlHooks(
       process, options, metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
   MountServer server(client.get(), GetTargetRevision(*client), process.device_descriptor(),
@@ -201,6 +205,8 @@ Status RunMountDaemon(MountOptions options) {
   options.launch.kernel.source = options.client.fetch.replica_urls.empty()
                                      ? "zenith"
                                      : options.client.fetch.replica_urls.front();
+  options.server.is_external_mount = ParseDevicePath(options.launch.mount_point).has_value();
+  if (options.server.is_external_mount) options.server.switch_automatically = false;
   const Identity identity = FindDaemonIdentity();
   options.launch.check_reload =
       std::bind_front(CheckReload, options.client, options.server, identity);

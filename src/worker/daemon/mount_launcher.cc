@@ -30,12 +30,13 @@ constexpr mode_t kLogPermissions = 0640;
 // What the background process sends to its parent in place of an error message.
 constexpr std::string_view kReadyMessage = "\n";
 
-Status SuperviseMount(const Handover& handover, SharedState& state, const DaemonMain& daemon_main,
-                      std::function<void()> on_ready) {
+Status SuperviseMount(const LaunchOptions& options, const Handover& handover, SharedState& state,
+                      const DaemonMain& daemon_main, std::function<void()> on_ready) {
   if (chdir("/") != 0) return ErrnoError(errno, "change the working directory to /");
   // The daemons and their brokers inherit the lock.
   const FileDescriptor lock = LockMountAsServed(handover.device_number);
-  return Supervisor(handover, &state, daemon_main, std::move(on_ready)).Run();
+  return Supervisor(handover, &state, daemon_main, std::move(on_ready), options.serves_one_job)
+      .Run();
 }
 
 Status PreventSelfAccess(const LaunchOptions& options, const std::string& mount_point) {
@@ -74,7 +75,7 @@ Status ResumeMount(const LaunchOptions& options, Handover handover, const Daemon
     seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/false);
   ApplyKernelReadAhead(options, handover.device_number);
   Supervisor::BlockSignals();
-  return SuperviseMount(handover, state_file.state(), daemon_main, nullptr);
+  return SuperviseMount(options, handover, state_file.state(), daemon_main, nullptr);
 }
 
 StatusOr<FileDescriptor> OpenLogFile(const std::string& path) {
@@ -126,8 +127,9 @@ Status UnmountOnError(Status status, const Handover& handover) {
 }
 
 // After a failed start the parent unmounts, because an automounter blocks the new session.
-Status SuperviseInBackground(const Handover& handover, SharedState& state,
-                             const DaemonMain& daemon_main, FileDescriptor log_file) {
+Status SuperviseInBackground(const LaunchOptions& options, const Handover& handover,
+                             SharedState& state, const DaemonMain& daemon_main,
+                             FileDescriptor log_file) {
   std::array<int, 2> pipe_ends{};
   const pid_t pid = pipe2(pipe_ends.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (pid < 0) return UnmountOnError(ErrnoError(errno, "start the background process"), handover);
@@ -145,14 +147,56 @@ Status SuperviseInBackground(const Handover& handover, SharedState& state,
     return write(descriptor.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF)) > 0;
   };
   Status status =
-      SuperviseMount(handover, state, daemon_main, [&] { send_message(kReadyMessage); });
+      SuperviseMount(options, handover, state, daemon_main, [&] { send_message(kReadyMessage); });
   if (!writer.is_valid()) return status;
   status.Update(CancelledError("terminated before the mount was usable"));
   const bool is_parent_alive = send_message(GetMessage(status));
   return is_parent_alive ? status : UnmountOnError(status, handover);
 }
 
+// Standard output and standard error are the job's, so only the result is reported there.
+Status ServeExternalMount(const LaunchOptions& options, Handover handover, int descriptor,
+                          const DaemonMain& daemon_main) {
+  constexpr dev_t kFuseDevice = 10 << 8 | 229;
+  struct stat attributes = {};
+  if (fstat(descriptor, &attributes) != 0 || attributes.st_rdev != kFuseDevice)
+    return InvalidArgumentError("{} is not an open /dev/fuse", options.mount_point);
+  constexpr int kDeviceDescriptor = STDERR_FILENO + 1;
+  dup2(descriptor, kDeviceDescriptor);
+  fcntl(kDeviceDescriptor, F_SETFD, FD_CLOEXEC);
+  close_range(kDeviceDescriptor + 1, ~0U, 0);
+  ZENITH_ASSIGN_OR_RETURN(FileDescriptor log_file, OpenLogFile(options.log_path));
+  ZENITH_ASSIGN_OR_RETURN(const SharedStateFile state_file, SharedStateFile::Create());
+  handover.mount_point = options.mount_point;
+  handover.device_descriptor = kDeviceDescriptor;
+  handover.state_descriptor = state_file.descriptor();
+  SharedState& state = state_file.state();
+  state.journal.request_timeout_seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/true);
+  Supervisor::BlockSignals();
+  BlockSignals({SIGQUIT});  // A terminal sends it to the job's whole process group.
+  if (!options.stay_in_foreground)
+    return SuperviseInBackground(options, handover, state, daemon_main, std::move(log_file));
+  const FileDescriptor standard_error(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
+  dup2(log_file.get(), STDERR_FILENO);
+  Status status = SuperviseMount(options, handover, state, daemon_main, [] {});
+  dup2(standard_error.get(), STDERR_FILENO);
+  return status;
+}
+
 }  // namespace
+
+std::optional<int> ParseDevicePath(std::string_view mount_point) {
+  constexpr std::string_view kPrefix = "/dev/fd/";
+  if (!mount_point.starts_with(kPrefix)) return std::nullopt;
+  const std::optional<uint64_t> number = ParseUint64(mount_point.substr(kPrefix.size()));
+  struct stat attributes = {};
+  // The descriptor of a directory is an ordinary mount point.
+  if (!number || *number > INT_MAX ||
+      (fstat(static_cast<int>(*number), &attributes) == 0 && S_ISDIR(attributes.st_mode))) {
+    return std::nullopt;
+  }
+  return static_cast<int>(*number);
+}
 
 Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) {
   if (const std::optional<Handover> inherited = TakeHandover())
@@ -162,16 +206,21 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   std::error_code error;
   handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
   handover.start_directory = std::filesystem::current_path(error);
+  if (const std::optional<int> descriptor = ParseDevicePath(options.mount_point))
+    return ServeExternalMount(options, std::move(handover), *descriptor, daemon_main);
   // Close inherited descriptors: the caller may wait for end of file on a pipe among them.
   if (!options.stay_in_foreground) close_range(STDERR_FILENO + 1, ~0U, 0);
   ZENITH_ASSIGN_OR_RETURN(PreparedMountPoint mount_point, PrepareMountPoint(options.mount_point));
   handover.mount_point = mount_point.canonical_path;
-  ZENITH_RETURN_IF_ERROR(options.check_mount_point(handover.mount_point));
+  if (options.check_mount_point)
+    ZENITH_RETURN_IF_ERROR(options.check_mount_point(handover.mount_point));
   ZENITH_RETURN_IF_ERROR(PreventSelfAccess(options, handover.mount_point));
-  WarnAboutAnonymousCallers();
+  if (!options.serves_one_job) WarnAboutAnonymousCallers();
   FileDescriptor log_file;
   if (!options.stay_in_foreground) {
     ZENITH_ASSIGN_OR_RETURN(log_file, OpenLogFile(options.log_path));
+  }
+  if (!options.stay_in_foreground && !options.serves_one_job) {
     const Status status = ReattachMount(options, handover.mount_point, log_file);
     if (status.ok()) return UnmountIfStacked(handover.mount_point);
     LogDebug("starting a new daemon: {}", status);
@@ -190,9 +239,9 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   state.journal.request_timeout_seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/true);
   ApplyKernelReadAhead(options, handover.device_number);
   if (!options.stay_in_foreground)
-    return SuperviseInBackground(handover, state, daemon_main, std::move(log_file));
+    return SuperviseInBackground(options, handover, state, daemon_main, std::move(log_file));
   bool is_ready = false;
-  Status status = SuperviseMount(handover, state, daemon_main, [&] {
+  Status status = SuperviseMount(options, handover, state, daemon_main, [&] {
     is_ready = true;
     fmt::print("mounted on {}\n", handover.mount_point);
     std::fflush(stdout);
@@ -203,7 +252,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
 
 std::string GetReattachmentName(const LaunchOptions& options, const std::string& mount_point,
                                 int log_descriptor) {
-  if (options.stay_in_foreground) return "";
+  if (options.stay_in_foreground || options.serves_one_job) return "";
   std::string identity = fmt::format("{} {} {}", geteuid(), Quote(mount_point), options.settings);
   // The log file is part of `identity`, because a new one means that the cache directory was
   // removed.

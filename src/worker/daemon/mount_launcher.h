@@ -21,11 +21,17 @@ struct LaunchOptions {
   std::function<Status(const std::string&)> check_mount_point;
   std::string cache_directory;  // Like `log_path`, it is refused if it is under the mount point.
   bool stay_in_foreground = false;
+  // The mount lives in the namespace of one job, and ends with it.
+  bool serves_one_job = false;
   std::string log_path;  // Replaces standard error in the background.
   // A larger window gained nothing measurable, and makes each page fault fetch more
   // (journal/fuse-requests.md). Raise it for jobs that stream large files through mmap.
   uint64_t kernel_read_ahead_bytes = 128 * kKiB;
 };
+
+// Returns N if `mount_point` is /dev/fd/N. By libfuse's convention, that is the FUSE device of an
+// external mount: one that another program, such as Apptainer, has made and will remove.
+std::optional<int> ParseDevicePath(std::string_view mount_point);
 
 // Mounts and supervises a file system that `daemon_main` serves; in a process that was executed
 // with a Handover, takes that mount over instead. In the foreground it returns after the unmount.

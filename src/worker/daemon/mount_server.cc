@@ -31,7 +31,8 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                        &state->checks_callers),
       control_(&context_, &switcher_, &policy_, &pinned_trees_, MakeControlHooks()),
       dispatcher_(&context_, &walks_, &pinned_trees_, &live_tree_guard_, &control_,
-                  options_.reclaim_guard, [this] { CheckInodeCount(); }),
+                  options_.reclaim_guard, options_.is_external_mount,
+                  [this] { CheckInodeCount(); }),
       loop_(context_.channel(), context_.preloader(), &state->journal, options_.max_poll_time,
             *client, dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
@@ -59,6 +60,7 @@ StatusOr<FileDescriptor> MountServer::OpenMount() const {
 
 ControlHooks MountServer::MakeControlHooks() const {
   ControlHooks hooks = options_.hooks;
+  hooks.allows_switches = !options_.is_external_mount;
   hooks.add_status = [this](nlohmann::json& status) {
     live_tree_guard_.AddStatus(status);
     if (options_.hooks.add_status) options_.hooks.add_status(status);

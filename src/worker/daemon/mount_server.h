@@ -19,6 +19,9 @@ struct MountServerOptions {
   std::string mount_point;  // Canonical.
   bool switch_automatically = true;
   bool omits_live_tree = false;  // See LiveTreeGuard.
+  // See ParseDevicePath. Nothing can be mounted over it, so its live tree is the job's pinned tree,
+  // and never switches. Its options lack `ro` and `default_permissions`.
+  bool is_external_mount = false;
   VariantLinks variants;
   PreloadOptions preload;
   Duration max_poll_time = std::chrono::microseconds(100);  // See PollPolicy.

@@ -1,5 +1,6 @@
 #include "worker/daemon/request_dispatcher.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -23,7 +24,7 @@ constexpr uint32_t kMaxReadBytes = 1 << 20;
 constexpr uint32_t kBlockBytes = 4096;
 
 fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer,
-                            ReclaimGuard reclaim_guard) {
+                            ReclaimGuard reclaim_guard, bool is_external_mount) {
   fuse_init_out reply = {};
   reply.major = FUSE_KERNEL_VERSION;
   reply.minor = kProtocolMinorVersion;
@@ -32,6 +33,8 @@ fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* obs
                                FUSE_PARALLEL_DIROPS | FUSE_MAX_PAGES | FUSE_CACHE_SYMLINKS |
                                FUSE_EXPLICIT_INVAL_DATA);
   if (reclaim_guard == ReclaimGuard::kSynchronousReads) reply.flags &= ~FUSE_ASYNC_READ;
+  // This flag implies the mount option default_permissions.
+  if (is_external_mount) reply.flags |= offer.flags & FUSE_POSIX_ACL;
   reply.max_background = kMaxBackgroundRequestCount;
   reply.congestion_threshold = kMaxBackgroundRequestCount;
   // The minimum, so that every request fits a receive buffer of the journal.
@@ -61,6 +64,16 @@ void CountRequest(uint32_t opcode) {
       {FUSE_IOCTL, get_counter("ioctl")},       {0, get_counter("other")}};
   const auto found = kCounters.find(opcode);
   (found != kCounters.end() ? found->second : kCounters.at(0))->Increment();
+}
+
+// The kernel sends these only if the mount lacks the option `ro`.
+bool IsWriteRequest(const Request& request) {
+  constexpr std::array<uint32_t, 12> kOpcodes = {
+      FUSE_SETATTR, FUSE_SYMLINK, FUSE_MKNOD, FUSE_MKDIR,  FUSE_UNLINK,   FUSE_RMDIR,
+      FUSE_RENAME,  FUSE_RENAME2, FUSE_LINK,  FUSE_CREATE, FUSE_SETXATTR, FUSE_REMOVEXATTR};
+  const uint32_t opcode = request.header().opcode;
+  return opcode == FUSE_OPEN ? (request.GetArgument<fuse_open_in>().flags & O_ACCMODE) != O_RDONLY
+                             : std::ranges::count(kOpcodes, opcode) > 0;
 }
 
 bool IsOverlayProbe(std::string_view name) {
@@ -99,6 +112,7 @@ bool RequestDispatcher::IsOwnRequest(const Request& request) const {
 
 bool RequestDispatcher::IsPinnedRequest(const Request& request) {
   if (IsOwnRequest(request)) return false;
+  if (is_external_mount_) return true;
   const Node node = GetNode(request);
   if (node.kind != NodeKind::kFile) return !node.is_live();
   // An open file that a switch has replaced is not live either, but has no pinned tree.
@@ -128,6 +142,10 @@ Node RequestDispatcher::GetNode(const Request& request) const {
 }
 
 bool RequestDispatcher::HandleWithoutNode(const Request& request) {
+  if (is_external_mount_ && IsWriteRequest(request)) {
+    context_.channel().SendError(request, EROFS);
+    return true;
+  }
   switch (request.header().opcode) {
     case FUSE_LOOKUP:
       if (request.GetName().size() <= kMaxNameBytes) return false;
@@ -160,13 +178,13 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
       return true;
     case FUSE_INIT:
       context_.channel().SendReply(
-          request,
-          GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>(),
-                                          context_.client().GetAccessObserver(), reclaim_guard_)));
+          request, GetStructureBytes(MakeInitReply(request.GetArgument<fuse_init_in>(),
+                                                   context_.client().GetAccessObserver(),
+                                                   reclaim_guard_, is_external_mount_)));
       return true;
     case FUSE_OPEN:
       if (const fuse_open_out reply = {.open_flags = FOPEN_KEEP_CACHE};
-          reclaim_guard_ == ReclaimGuard::kOpenRequests) {
+          reclaim_guard_ == ReclaimGuard::kOpenRequests || is_external_mount_) {
         context_.channel().SendReply(request, GetStructureBytes(reply));
       } else {
         context_.channel().SendError(request, ENOSYS);

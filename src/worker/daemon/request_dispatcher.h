@@ -17,19 +17,22 @@ class RequestDispatcher final : public RequestHandler {
   // `check_inode_count` is called after every few requests, and must not block.
   RequestDispatcher(MountContext* context, WalkGuard* walks, PinnedTrees* pinned_trees,
                     LiveTreeGuard* live_tree_guard, ControlServer* control,
-                    ReclaimGuard reclaim_guard, std::function<void()> check_inode_count)
+                    ReclaimGuard reclaim_guard, bool is_external_mount,
+                    std::function<void()> check_inode_count)
       : context_(*context),
         walks_(*walks),
         pinned_trees_(*pinned_trees),
         live_tree_guard_(*live_tree_guard),
         control_(*control),
         reclaim_guard_(reclaim_guard),
+        is_external_mount_(is_external_mount),
         check_inode_count_(std::move(check_inode_count)),
         lister_(context, walks) {}
 
   Status HandleRequest(const Request& request, RequestContext& call) override;
   bool IsPinnedRequest(const Request& request) override;
   bool IsUrgentRequest(const Request& request) override { return IsPinningRequest(request); }
+  bool HasOwnPidNamespace() const override { return !is_external_mount_; }
   std::optional<std::string> GetJobPath(const Request& request) override;
   void FailRequest(const Request& request, const Status& error) override;
   // For RunWithFilesHeld, whose requests are no job's.
@@ -55,6 +58,7 @@ class RequestDispatcher final : public RequestHandler {
   LiveTreeGuard& live_tree_guard_;
   ControlServer& control_;
   const ReclaimGuard reclaim_guard_;
+  const bool is_external_mount_;  // See MountServerOptions.
   const std::function<void()> check_inode_count_;
   DirectoryLister lister_;
   std::atomic<pid_t> file_holder_pid_ = 0;

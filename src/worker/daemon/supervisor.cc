@@ -35,11 +35,12 @@ bool IsTerminationPending() {
 }  // namespace
 
 Supervisor::Supervisor(Handover handover, SharedState* state, DaemonMain daemon_main,
-                       std::function<void()> on_ready)
+                       std::function<void()> on_ready, bool serves_one_job)
     : handover_(std::move(handover)),
       state_(*state),
       daemon_main_(std::move(daemon_main)),
-      on_ready_(std::move(on_ready)) {
+      on_ready_(std::move(on_ready)),
+      serves_one_job_(serves_one_job) {
   std::array<int, 2> pipe_ends = {-1, -1};
   std::ignore = pipe2(pipe_ends.data(), O_CLOEXEC | O_DIRECT | O_NONBLOCK);
   argument_reader_.Reset(pipe_ends[0]);
@@ -58,8 +59,11 @@ Status Supervisor::Run() {
   Status status = StartDaemon();
   const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1});
   while (status.ok()) {
-    const int signal_number = sigwaitinfo(&signals, nullptr);
-    if (signal_number == SIGTERM || signal_number == SIGINT) break;
+    siginfo_t information = {};
+    const int signal_number = sigwaitinfo(&signals, &information);
+    if ((signal_number == SIGTERM || signal_number == SIGINT) &&
+        (!serves_one_job_ || (information.si_code == SI_USER && information.si_pid == getppid())))
+      break;
     if (signal_number == SIGUSR1) handover_.previous_arguments.clear();
     if (on_ready_ && std::atomic_ref(state_.has_started).load())
       std::exchange(on_ready_, nullptr)();
@@ -184,6 +188,8 @@ Status Supervisor::Reload() {
 
 Status Supervisor::Unmount() {
   Status status = UnmountFileSystem(handover_.mount_point, handover_.device_number);
+  if (serves_one_job_ && handover_.daemon_pid != 0)
+    DaemonProcess::ReportUnmount(handover_.daemon_pid);
   const sigset_t signals = MakeSignalSet({SIGCHLD});
   // The daemon exits by itself unless the detached mount is still in use.
   while (handover_.daemon_pid != 0 && !ReapDaemon()) {

@@ -19,9 +19,11 @@ using DaemonMain = std::function<Status(const DaemonProcess& process)>;
 // thread, because it forks the daemons.
 class Supervisor {
  public:
-  // `on_ready` is called once, when the mount first becomes usable.
+  // `on_ready` is called once, when the mount first becomes usable. With `serves_one_job`, only the
+  // parent's SIGTERM or SIGINT unmounts: a scheduler or a terminal sends them to all processes, and
+  // the job may need the mount to handle them.
   Supervisor(Handover handover, SharedState* state, DaemonMain daemon_main,
-             std::function<void()> on_ready);
+             std::function<void()> on_ready, bool serves_one_job);
 
   // Blocks the signals that supervisor and daemon wait for. Call before mounting.
   static void BlockSignals();
@@ -43,6 +45,7 @@ class Supervisor {
   SharedState& state_;
   const DaemonMain daemon_main_;
   std::function<void()> on_ready_;
+  const bool serves_one_job_;
   // A pipe on which a broker sends the arguments for the next reload, as one packet.
   FileDescriptor argument_reader_;
   FileDescriptor argument_writer_;

@@ -237,7 +237,7 @@ void PendingRequests::InspectRequest(const PendingPtr& pending, bool is_killed) 
           static_cast<double>(timeout_seconds - fuse_tuning::kTimeoutMarginSeconds))
     return CancelRequest(pending, {kQueued, kWaiting, kFailed}, CancelCause::kTimeout);
   // Read-ahead outlives its thread. Its running loads may serve others, but it starts no more.
-  if (HasExited(header.pid))
+  if (handler_.HasOwnPidNamespace() && HasExited(header.pid))
     return CancelRequest(pending, {kQueued, kFailed}, CancelCause::kNoCaller);
   if (header.opcode != FUSE_IOCTL && now - pending->start_time >= fuse_tuning::kLongWaitTime) {
     MutexLock lock(mutex_);

@@ -27,6 +27,8 @@ class RequestHandler {
   virtual Status HandleRequest(const Request& request, RequestContext& call) = 0;
   // True if a job sent `request` through a pinned tree. May read /proc.
   virtual bool IsPinnedRequest(const Request& request) = 0;
+  // False if the thread IDs of requests may be of another PID namespace than the daemon's.
+  virtual bool HasOwnPidNamespace() const { return true; }
   // If true, the loads of `request` are interrupted once it has waited for 2 s. May read /proc.
   virtual bool IsUrgentRequest(const Request& /*request*/) { return false; }
   // Returns the path that the unanswered `request` concerns, or nullopt unless a job sent it.

@@ -144,7 +144,7 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
     }
     return true;
   }
-  if (entry != nullptr && entry->is_symlink() && parent.is_live() &&
+  if (entry != nullptr && entry->is_symlink() && parent.is_live() && !may_cache_links_ &&
       IsAnonymousRequest(request.header())) {
     return absl::UnauthenticatedError(
         "a symlink of the live tree is refused to a process that the mount cannot see in /proc; "

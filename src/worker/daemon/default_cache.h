@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "base/signing.h"
+#include "base/status.h"
+
+namespace zenith {
+
+// Returns the cache directory of a mount without --cache: one per user and `trusted_root`, below
+// $TMPDIR or /var/tmp. Creates its parent, and fails unless that is private to the user.
+StatusOr<std::string> PrepareDefaultCache(const PublicKey& trusted_root);
+
+}  // namespace zenith

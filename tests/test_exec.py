@@ -1,0 +1,200 @@
+"""`zenith exec`, run by an ordinary user without the launcher, on a machine without a mount."""
+
+import json
+import os
+import pty
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness import wait_until
+from harness.processes import TIMEOUT_SECONDS
+from harness.shell import Shell
+from harness.worker_node import AS_USER
+
+PATH = "/zenith-test/sw.example.org"
+READ = f"cat {PATH}/app/file"
+USER = f"{AS_USER} --no-new-privs"
+LIST_PROCESSES = "pgrep --uid batch --runstates D,R,S,T --list-full || true"
+
+
+@pytest.fixture
+def node(start_worker_node):
+    node = start_worker_node()
+    node.run("umount /mnt/sw; mount -t tmpfs tmpfs /var/tmp")
+    shutil.copy(node.cluster.trust_key, node.shared_directory / "root.pub")
+    return node
+
+
+def make_exec(node, options="", path=PATH, caller=USER):
+    return (f"{caller} zenith exec {node.cluster.origin.url} --trust /mnt/shared/root.pub "
+            f"--at {path} {options} --")
+
+
+def start_pilot(node, options=""):
+    return Shell(*node.command_prefix, *make_exec(node, options).split())
+
+
+def find_caller_pid(node):
+    """Returns the ID of `zenith exec` in the node's PID namespace."""
+    return node.run("ps -o ppid= -C zenith-keeper")
+
+
+@pytest.mark.parametrize("caller, user", [(USER, "batch"), ("", "root")], ids=["user", "root"])
+@pytest.mark.parametrize("path", [PATH, "/usr/absent/sw/", "/mnt/sw", "/lib/./sw"])
+def test_job_reads_the_repository_at_any_path_and_keeps_its_identity(node, caller, user, path):
+    node.run("mount -o remount,ro /usr")
+    list_state = "ls -A / /usr /usr/lib /mnt/sw; cat /proc/self/mountinfo"
+    state = node.run(list_state)
+    job = f"cat {path}/app/file -; id -un; echo $ZENITH_REVISION $PWD; cat <&7; ls /bin/sh"
+    command = f"echo input | {make_exec(node, path=path, caller=caller)} sh -c '{job}' 7<<<seven"
+    assert node.run(command) == f"one input {user} 1 /mnt/shared seven /bin/sh"
+    assert node.run(list_state) == state
+    assert node.run("pgrep --runstates D,R,S,T zenith || true") == ""
+
+
+def test_job_has_no_capability_and_the_caller_s_signal_state(node):
+    job = "grep -E '^(Cap|Sig(Blk|Ign)|Umask)' /proc/self/status | grep -v CapBnd"
+    prefix = "umask 027; env --ignore-signal=CHLD,HUP --block-signal=USR1"
+    assert node.run(f"{prefix} {make_exec(node)} {job}") == node.run(f"{prefix} {USER} {job}")
+
+
+def test_job_can_create_files_beside_a_path_in_a_writable_directory(node):
+    node.run(f"{make_exec(node, path='/mnt/shared/new/sw')} cp new/sw/app/file result")
+    assert node.run("cat result; find new") == "one new new/sw"
+
+
+def test_path_may_have_a_mount_of_the_host_and_hold_the_working_directory(node):
+    node.cluster.publish({"file": "two\n"}, "/app")
+    node.mount_repository()
+    job = make_exec(node, "--tag stable", "/mnt/sw")
+    assert node.run(f"cd /mnt/sw/app; {job} cat file /mnt/sw/app/file; cat file") == "one one two"
+
+
+def test_pilot_keeps_its_revision_and_its_payloads_get_the_newest(node):
+    with start_pilot(node) as pilot:
+        node.cluster.publish({"file": "two\n"}, "/app")
+        wait_until(lambda: pilot.run(f"zenith run {PATH} -- {READ}") == "two")
+        assert pilot.run(READ) == "one"
+        assert pilot.run(f"{make_exec(node, '--revision 1', caller='')} {READ}") == "one"
+
+
+def test_default_cache_serves_a_later_job_in_an_outage(node):
+    assert node.run(f"{make_exec(node)} {READ}") == "one"
+    node.cluster.origin.stop()
+    assert node.run(f"{make_exec(node)} {READ}") == "one"
+    assert node.run("stat -c '%U %a' /var/tmp/*") == "batch 700"
+
+
+def test_default_cache_of_another_user_is_refused(node):
+    node.run("mkdir -m 777 /var/tmp/zenith-4100")
+    assert "give --cache" in node.run(f"{make_exec(node)} true", expected_exit_code=1)
+    assert node.run(f"{make_exec(node, '--cache cache')} {READ}") == "one"
+
+
+@pytest.mark.parametrize("job, return_code", [
+    ("sh -c 'exit 42'", 42), ("sh -c 'kill -USR1 $$'", -signal.SIGUSR1), ("absent", 127),
+    ("/etc/passwd", 126),
+])
+def test_command_ends_as_the_job_does(node, job, return_code):
+    script = "import subprocess, sys; print(subprocess.call(sys.argv[1:]))"
+    output = node.run(f"python3 -c '{script}' {make_exec(node)} {job} 2>errors")
+    assert output == str(return_code)
+
+
+@pytest.mark.parametrize("name", ["TERM", "INT", "HUP", "QUIT", "USR1", "USR2"])
+@pytest.mark.parametrize("targets", ["caller", "all"])
+def test_job_handles_a_signal_and_still_reads_its_files(node, name, targets):
+    node.write_script("job", f"""
+        trap 'touch signalled' {name}; touch waiting
+        until [ -e signalled ] && [ -e delivered ]; do sleep 0.02; done 2>/dev/null
+        {READ}; exit 7
+    """)
+    job = node.start(f"env --default-signal {make_exec(node)} ./job")
+    wait_until(lambda: (node.shared_directory / "waiting").exists())
+    pids = find_caller_pid(node) if targets == "caller" else "$(pgrep --uid batch 'zenith|job')"
+    node.run(f"kill -{name} {pids} 2>/dev/null || true; touch delivered")
+    assert job.communicate(timeout=TIMEOUT_SECONDS)[0] == "one\n"
+    assert job.returncode == 7
+
+
+def test_interrupt_from_the_terminal_reaches_the_job_once(node):
+    program = ("import signal as s; s.pthread_sigmask(s.SIG_BLOCK, {2, 15}); print('ready');"
+               "print([s.sigwaitinfo({2, 15}).si_signo], flush=True);"
+               "print([s.sigwaitinfo({2, 15}).si_signo])")
+    controller, terminal = pty.openpty()
+    command = [*node.command_prefix, "setsid", "--ctty", "--wait", *make_exec(node).split()]
+    with subprocess.Popen([*command, "python3", "-uc", program], stdin=terminal, text=True,
+                          stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline() == "ready\n"
+        os.write(controller, b"\x03")
+        assert job.stdout.readline() == "[2]\n"
+        node.run(f"kill {find_caller_pid(node)}")
+        assert job.stdout.readline() == "[15]\n"
+    os.close(controller)
+    os.close(terminal)
+
+
+def test_background_processes_end_with_the_job_but_not_those_of_the_caller(node):
+    job = "sh -c 'setsid sleep 1000 & (unshare --user sleep 1000 &); exit 0'"
+    node.run(f"{USER} sleep 999 >/dev/null 2>&1 & exec {make_exec(node)} {job}")
+    assert node.run(LIST_PROCESSES).split()[1:] == ["sleep", "999"]
+
+
+@pytest.mark.parametrize("target", ["{caller}", "-{caller}", "$(pgrep zenith-keeper)"],
+                         ids=["caller", "process_group", "keeper"])
+def test_nothing_outlives_a_killed_command(node, target):
+    node.write_script("job", f"{READ}; setsid sleep 1000 & touch waiting; exec sleep 1000")
+    job = node.start(f"setsid --wait {make_exec(node)} ./job")
+    wait_until(lambda: (node.shared_directory / "waiting").exists())
+    node.run(f"kill -KILL -- {target.format(caller=find_caller_pid(node))}")
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    wait_until(lambda: node.run(LIST_PROCESSES) == "")
+
+
+@pytest.mark.parametrize("name", ["TERM", "KILL"])
+def test_signal_during_the_mounting_starts_no_job(node, name):
+    node.cluster.origin.send_signal(signal.SIGSTOP)
+    job = node.start(f"{make_exec(node)} touch started")
+    wait_until(lambda: "zenith-broker" in node.run("ps -e"))
+    node.run(f"kill -{name} {find_caller_pid(node)}")
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    wait_until(lambda: node.run(LIST_PROCESSES) == "")
+    assert job.returncode != 0 and not (node.shared_directory / "started").exists()
+
+
+@pytest.mark.parametrize("role", ["worker_pid", "supervisor_pid"])
+def test_job_survives_the_death_of_a_mount_process_and_a_reload(node, role):
+    with start_pilot(node) as pilot:
+        def get_status():
+            return json.loads(pilot.run(f"zenith status {PATH} --json"))
+
+        node.run(f"kill -KILL {get_status()[role]}")
+        wait_until(lambda: get_status()["restart_count"] > 0)
+        assert pilot.run(f"zenith reload {PATH}; {READ}") == "reloaded at revision 1 one"
+        assert "cannot change" in pilot.run(f"zenith reload {PATH} --set cache-size=1G")
+    assert node.run(LIST_PROCESSES) == ""
+
+
+@pytest.mark.parametrize("options, path, message, exit_code", [
+    ("", "relative", "--at needs an absolute path", 2),
+    ("", "/", "is the root directory", 1),
+    ("", "/etc/passwd/sw", "is not a directory", 1),
+    ("--tag absent", PATH, 'no tag "absent"', 1),
+    ("--revision 9", PATH, "no revision 9", 1),
+    ("--revision 1 --tag stable", PATH, "exclude each other", 2),
+    ("--cache /mnt/sw/cache", "/mnt/sw", "must not be under the mount point", 1),
+])
+def test_bad_input_names_its_cause_and_starts_nothing(node, options, path, message, exit_code):
+    assert message in node.run(f"{make_exec(node, options, path)} touch started", exit_code)
+    assert node.run(f"ls; {LIST_PROCESSES}") == "root.pub"
+
+
+def test_refusal_of_fuse_or_user_namespaces_names_it_and_the_alternative(node):
+    no_namespaces = f"{USER} bwrap --unshare-user --disable-userns --dev-bind / /"
+    output = node.run(f"{make_exec(node, caller=no_namespaces)} true", expected_exit_code=1)
+    assert "refuses user namespaces" in output and "zenith export" in output
+    output = node.run(f"chmod 600 /dev/fuse; {make_exec(node)} true", expected_exit_code=1)
+    assert "refuses FUSE" in output and "zenith export" in output
