@@ -7,7 +7,12 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from .module_environment import split_environment
+
 SCIPY_PACKAGES = ["python=3.12", "numpy", "scipy", "matplotlib-base", "sympy", "h5py"]
+# About 330 packages, which each get their own prefix.
+MODULE_PACKAGES = [*SCIPY_PACKAGES, "pandas", "scikit-learn", "xarray", "netcdf4", "astropy",
+                   "scikit-image", "dask-core", "jupyterlab", "statsmodels", "networkx", "shapely"]
 
 # Maps a top-level directory of the corpus to its packages, in the order of publication.
 ENVIRONMENTS = {
@@ -16,6 +21,7 @@ ENVIRONMENTS = {
     "torch": ["python=3.12", "pytorch-cpu"],
     "root": ["root_base"],
     "gcc": ["gxx_linux-64", "libboost-headers", "eigen", "cmake"],
+    "modules": MODULE_PACKAGES,
     # Held out: these two are measured but never used to choose a parameter.
     "r": ["r-base", "r-ggplot2", "r-dplyr"],
     "java": ["openjdk", "maven"],
@@ -28,6 +34,7 @@ PREDECESSORS = {
     "torch-old": ["python=3.11", "pytorch-cpu<2.8"],
     "root-old": ["root_base<6.36"],
     "gcc-old": ["gxx_linux-64<14", "libboost-headers<1.87", "eigen", "cmake<4"],
+    "modules-old": [*MODULE_PACKAGES, "pandas<2.3", "scikit-learn<1.7"],
     "r-old": ["r-base<4.4", "r-ggplot2", "r-dplyr"],
 }
 PACKAGES = ENVIRONMENTS | PREDECESSORS
@@ -35,11 +42,10 @@ PACKAGES = ENVIRONMENTS | PREDECESSORS
 
 def compile_bytecode(prefix: Path) -> None:
     """Rewrites every .pyc file, because installation leaves some with a stale source mtime."""
-    interpreter = prefix / "bin" / "python"
-    if interpreter.exists():
+    for interpreter in [*prefix.glob("bin/python"), *prefix.glob("packages/*/bin/python")]:
         # The exit status is ignored: packages ship test files with deliberate syntax errors.
         subprocess.run([interpreter, "-W", "ignore", "-m", "compileall", "-f", "-qq", "-j", "8",
-                        prefix / "lib"], check=False)
+                        *prefix.glob("lib"), *prefix.glob("packages")], check=False)
 
 
 def install_corpus(corpus_directory: Path, names: list[str]) -> None:
@@ -55,6 +61,8 @@ def install_corpus(corpus_directory: Path, names: list[str]) -> None:
                  "--override-channels", "--channel", "conda-forge",
                  "--prefix", corpus_directory / name, *PACKAGES[name]],
                 env={**os.environ, "MAMBA_ROOT_PREFIX": package_cache}, check=True)
+            if name.startswith("modules"):
+                split_environment(corpus_directory / name)
             compilations.append(executor.submit(compile_bytecode, corpus_directory / name))
             print(f"installed {corpus_directory / name}", flush=True)
         for compilation in compilations:

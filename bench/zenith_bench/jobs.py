@@ -9,6 +9,7 @@ import zlib
 from pathlib import Path
 
 from . import trees
+from .module_environment import get_search_paths
 from .processes import BenchmarkError, Command, run_checked
 from .trees import Tree
 from .workspace import BENCH_DIRECTORY, Workspace
@@ -19,6 +20,7 @@ PROGRAMS = BENCH_DIRECTORY / "programs"
 REAL_JOBS: dict[str, Command] = {
     "scipy": ["python", PROGRAMS / "start_scipy.py"],
     "scipy-previous": ["python", PROGRAMS / "start_scipy.py"],
+    "modules": ["python", PROGRAMS / "start_scipy.py"],
     "torch": ["python", "-c", "import torch; print(torch.ones(3).sum())"],
     "root": ["python", "-c",
              "import ROOT; histogram = ROOT.TH1F('h', 'h', 10, 0, 1); histogram.Fill(0.5); "
@@ -85,7 +87,8 @@ def build_job_environment(home_directory: Path) -> dict[str, str]:
 
 
 def build_real_command(prefix: Path, program: Command) -> Command:
-    return ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}", *program]
+    return ["env", f"PATH={prefix}/bin:/usr/bin:/bin", f"CONDA_PREFIX={prefix}",
+            *get_search_paths(prefix), *program]
 
 
 def trace_opened_files(workspace: Workspace, prefix: Path,

@@ -13,7 +13,7 @@ from .workspace import Workspace
 REAL_PAIRS = {
     "scipy-minor": ("corpus", "scipy-previous", "scipy"),
     **{name: ("predecessors", f"{name}-old", name)
-       for name in ("scipy", "torch", "root", "gcc", "r")},
+       for name in ("scipy", "torch", "root", "gcc", "r", "modules")},
 }
 PAIR_NAMES = [*REAL_PAIRS, *jobs.GENERATED_PLANS]
 
@@ -27,7 +27,8 @@ class ReleasePair:
 
 def create_real_jobs(workspace: Workspace, environment: str, corpus_name: str,
                      release: str) -> list[Job]:
-    definition = tomllib.loads((jobs.PROGRAMS / "programs.toml").read_text())[environment]
+    definitions = tomllib.loads((jobs.PROGRAMS / "programs.toml").read_text())
+    definition = definitions["scipy" if environment == "modules" else environment]
     tree = dataclasses.replace(trees.open_corpus(workspace, corpus_name), name=release,
                                releases=[release])
     with concurrent.futures.ThreadPoolExecutor(4) as executor:
