@@ -268,12 +268,11 @@ def offline_mount_with_root_in_memory(cluster):
     """The cache has the record of the live revision, but not its root catalog."""
     cluster.start_origin()
     mount = cluster.start_mount("--timeout=5s")
-    mount.wait_for_revision(cluster.publish({"file": "first"}, "app")["revision"])
-    wait_until(lambda: mount.get_status()["cache"]["used_bytes"] > 0)
-    (mount.cache_directory / "data-0").rename(cluster.directory / "removed-data")
     mount.wait_for_revision(cluster.publish({"file": "second"}, "app")["revision"])
     assert read_in_job(mount) == "second"
     cluster.origin.stop()
+    wait_until(lambda: mount.get_status()["cache"]["queued_bytes"] == 0)
+    (mount.cache_directory / "data-0").rename(cluster.directory / "removed-data")
     return mount
 
 
