@@ -287,25 +287,41 @@ def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
     check_waste(cluster, contents, format_reads(contents, traced_names), list(used))
 
 
+def read_page(mount, name, offset):
+    """Returns the page at `offset`, and makes the kernel request no other."""
+    with open(mount.path / "app/v2" / name, "rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        return os.pread(file.fileno(), mmap.PAGESIZE, offset)
+
+
+def measure_needed_bytes(cluster, pages):
+    """Returns the LAN bytes with which a mount without prefetching reads `pages`."""
+    mount = cluster.start_mount("--no-prefetch")
+    for name, offset in pages:
+        read_page(mount, name, offset)
+    return mount.get_metric(LAN_BYTES)
+
+
 @pytest.mark.real_time
-def test_a_job_that_reads_only_files_with_checkpoints_wastes_a_bounded_amount(cluster):
+def test_a_job_that_reads_only_checkpoints_wastes_a_bounded_amount(cluster):
     """This job is the worst case of any placement: it confirms everything, and reads the least."""
-    contents = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)
-                for index in range(UNUSED_BLOCK_COUNT)}
+    contents = {f"lib/{index:04}": generate_content(index, 8 * BLOCK_BYTES)
+                for index in range(UNUSED_BLOCK_COUNT // 8)}
     files = publish_with_profile(cluster, contents, format_reads(contents, contents))
     mount = cluster.start_mount("--no-trace-reports")
-    used_names = ["bin/job", "lib/0000"]
-    check_files(mount, files, used_names)
+    used_pages = [("bin/job", 0), ("lib/0000", 0)]
+    for name, offset in used_pages:
+        read_page(mount, name, offset)
     for name in contents:
-        path = mount.path / "app/v2" / name
-        if not any(list_page_residency(path)):
-            wait_for_idle_replay(mount)
-        if len(set(list_page_residency(path))) == 2:
-            check_files(mount, files, [name])
-            used_names.append(name)
+        wait_for_idle_replay(mount)
+        residency = list_page_residency(mount.path / "app/v2" / name)
+        for offset in (index * mmap.PAGESIZE for index, is_cached in enumerate(residency)
+                       if not is_cached and any(residency)):
+            assert read_page(mount, name, offset) == files[name][offset:offset + mmap.PAGESIZE]
+            used_pages.append((name, offset))
     lan_bytes = wait_for_final_value(mount, LAN_BYTES)
     assert lan_bytes > INITIAL_WASTE_BYTES
-    assert lan_bytes <= 2 * sum(len(files[name]) for name in used_names) + INITIAL_WASTE_BYTES
+    assert lan_bytes <= 2 * measure_needed_bytes(cluster, used_pages) + INITIAL_WASTE_BYTES
 
 
 @pytest.mark.real_time

@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kMaxDecoderThreads = 4;
 constexpr uint64_t kEntryOverheadBytes = 256;
-constexpr uint64_t kPartCapacityDivisor = 8;
+constexpr uint64_t kPartCapacityDivisor = 2;
 constexpr size_t kBlocksPerTask = 6;
 constexpr size_t kMaxQueuedBlocks = 512;
 

@@ -71,8 +71,7 @@ ControlHooks MountServer::MakeControlHooks() const {
 void MountServer::StartPreloading() {
   PreloadOptions preload = options_.preload;
   preload.open_mount = [this] { return OpenMount(); };
-  context_.preloader().Start(std::move(preload), context_.table(),
-                             context_.client().GetMemoryReader());
+  context_.preloader().Start(std::move(preload), context_.table());
   context_.client().SetPreloadTarget(&context_.preloader());
 }
 

@@ -25,6 +25,7 @@ struct Access {
   uint64_t offset = 0;
   uint64_t length = 0;
   bool is_executed = false;  // The file was opened by execve.
+  bool is_direct = false;    // The file was opened with O_DIRECT.
 };
 
 // Called concurrently on the threads that answer requests, so no method may block.

@@ -10,8 +10,8 @@
 namespace zenith {
 namespace {
 
-// The stored sizes of the blocks that have no checkpoint yet.
-using StoredSizes = absl::flat_hash_map<Hash, uint64_t>;
+// The stored sizes of the blocks that have no proof yet, by their hash prefixes.
+using StoredSizes = absl::flat_hash_map<uint64_t, uint64_t>;
 
 struct Candidate {
   const PageRange* range = nullptr;
@@ -37,7 +37,7 @@ void AddCandidates(const PageRange& range, const StoredSizes& unproven_sizes,
   const uint64_t page_bytes = getpagesize();
   const BlockRef* previous_block = nullptr;
   for (const FileExtent& item : range.extents) {
-    if (!item.extent.block || !unproven_sizes.contains(item.extent.block->hash)) {
+    if (!item.extent.block || !unproven_sizes.contains(item.extent.block->hash.GetPrefix())) {
       previous_block = nullptr;
       continue;
     }
@@ -110,10 +110,22 @@ uint64_t ChooseProvenPercent(const PrefetchStream& stream) {
   return lacks_lookahead ? 100 : kSteadyProvenPercent;
 }
 
-absl::flat_hash_set<Hash> TakeCheckpoints(Slice& slice, std::span<const BlockRef> blocks,
+absl::flat_hash_set<uint64_t> ProveBlocks(Slice& slice, std::span<const BlockRef> blocks,
                                           uint64_t min_stored_bytes, BlockCache& cache) {
   StoredSizes unproven_sizes;
-  for (const BlockRef& block : blocks) unproven_sizes.emplace(block.hash, block.stored_size);
+  for (const BlockRef& block : blocks)
+    unproven_sizes.emplace(block.hash.GetPrefix(), block.stored_size);
+  absl::flat_hash_set<uint64_t> proven_keys;
+  uint64_t proven_bytes = 0;
+  const auto prove_block = [&](uint64_t key) {
+    if (const auto block = unproven_sizes.extract(key)) {
+      proven_bytes += block.mapped();
+      proven_keys.insert(key);
+    }
+  };
+  for (const WatchRequest::Item& item : slice.watch_items)
+    std::ranges::for_each(item.proven_blocks, prove_block);
+  if (proven_bytes >= min_stored_bytes) return proven_keys;
   std::vector<Candidate> candidates;
   for (const PageRange& range : slice.ranges) AddCandidates(range, unproven_sizes, candidates);
   // A page costs the job less than an extent, and larger blocks need fewer requests.
@@ -121,22 +133,17 @@ absl::flat_hash_set<Hash> TakeCheckpoints(Slice& slice, std::span<const BlockRef
     return std::pair(item.range->file->is_read_whole, item.expected_bytes);
   });
   const auto is_unproven = [&](const BlockRef& block) {
-    return unproven_sizes.contains(block.hash);
+    return unproven_sizes.contains(block.hash.GetPrefix());
   };
   std::vector<Candidate> checkpoints;
-  absl::flat_hash_set<Hash> proven_blocks;
-  uint64_t proven_bytes = 0;
   for (Candidate& candidate : candidates) {
     if (proven_bytes >= min_stored_bytes) break;
     if (!std::ranges::all_of(candidate.blocks, is_unproven)) continue;
-    for (const BlockRef& block : candidate.blocks) {
-      proven_bytes += unproven_sizes.extract(block.hash).mapped();
-      proven_blocks.insert(block.hash);
-    }
+    for (const BlockRef& block : candidate.blocks) prove_block(block.hash.GetPrefix());
     checkpoints.push_back(std::move(candidate));
   }
   CutOutCheckpoints(slice, std::move(checkpoints), cache);
-  return proven_blocks;
+  return proven_keys;
 }
 
 }  // namespace zenith

@@ -9,14 +9,14 @@ namespace zenith {
 // prove. Any result keeps the bound on waste: a low one costs lookahead, and a high one requests.
 uint64_t ChooseProvenPercent(const PrefetchStream& stream);
 
-// Takes checkpoints out of the stored pages of `slice`, until their reads would prove the use of
-// `min_stored_bytes` of `blocks`, a subset of `slice.blocks`. Returns the hashes of the blocks that
-// they prove. The pages stay claimed until the job reads them.
+// Takes checkpoints out of the stored pages of `slice`, until their reads and those of its watched
+// files would prove the use of `min_stored_bytes` of `blocks`, a subset of `slice.blocks`. Returns
+// the hash prefixes of the proven blocks. The pages stay claimed until the job reads them.
 //
 // In a file that the job is expected to read whole, a checkpoint is one page, preferably one that
 // two blocks share. It stays in `slice.ranges`, with `cache` as its PageRange::checkpoint_cache.
 // In any other file it is a whole extent, whose block is added to `slice.checkpoint_blocks`.
-absl::flat_hash_set<Hash> TakeCheckpoints(Slice& slice, std::span<const BlockRef> blocks,
+absl::flat_hash_set<uint64_t> ProveBlocks(Slice& slice, std::span<const BlockRef> blocks,
                                           uint64_t min_stored_bytes, BlockCache& cache);
 
 }  // namespace zenith

@@ -47,13 +47,13 @@ class CheckpointsTest : public testing::Test {
 TEST_F(CheckpointsTest, TheCheckpointOfAPartlyReadFileIsNotThePageThatTwoExtentsShare) {
   MakeSlice(2, /*is_read_whole=*/false);
   std::ranges::reverse(slice_.ranges);
-  TakeCheckpoints(slice_, {{slice_.blocks.front()}}, 1, cache_);
+  ProveBlocks(slice_, {{slice_.blocks.front()}}, 1, cache_);
   EXPECT_EQ(CountUnstoredBytes(), 32 * page_bytes_);
 }
 
 TEST_F(CheckpointsTest, TheCheckpointOfOneBlockOfAWhollyReadFileIsOnePageOfThatBlock) {
   MakeSlice(2, /*is_read_whole=*/true);
-  TakeCheckpoints(slice_, {{slice_.blocks.back()}}, 1, cache_);
+  ProveBlocks(slice_, {{slice_.blocks.back()}}, 1, cache_);
   EXPECT_EQ(CountUnstoredBytes(), page_bytes_);
   const auto checkpoint = std::ranges::find(slice_.ranges, &cache_, &PageRange::checkpoint_cache);
   ASSERT_NE(checkpoint, slice_.ranges.end());
@@ -63,7 +63,7 @@ TEST_F(CheckpointsTest, TheCheckpointOfOneBlockOfAWhollyReadFileIsOnePageOfThatB
 
 TEST_F(CheckpointsTest, OnePageOfAWhollyReadFileProvesTwoBlocks) {
   MakeSlice(20, /*is_read_whole=*/true);
-  EXPECT_EQ(TakeCheckpoints(slice_, slice_.blocks, uint64_t{10} * kStoredBytes, cache_).size(), 10);
+  EXPECT_EQ(ProveBlocks(slice_, slice_.blocks, uint64_t{10} * kStoredBytes, cache_).size(), 10);
   EXPECT_EQ(CountUnstoredBytes(), 5 * page_bytes_);
 }
 
@@ -72,7 +72,7 @@ TEST_F(CheckpointsTest, ACheckpointNamesTheBlockOfItsExtentIfARawBlockHasTheSame
   MakeSlice(2, /*is_read_whole=*/false);
   BlockRef raw_block = slice_.blocks.back();
   raw_block.content_size = raw_block.stored_size;
-  TakeCheckpoints(slice_, {{raw_block}}, 1, cache_);
+  ProveBlocks(slice_, {{raw_block}}, 1, cache_);
   EXPECT_EQ(slice_.checkpoint_blocks.at(0).content_size, extent_bytes_);
 }
 
@@ -80,7 +80,8 @@ TEST_F(CheckpointsTest, ARepeatedChoiceKeepsTheCheckpointAndAddsNone) {
   MakeSlice(2, /*is_read_whole=*/true);
   const BlockRef block = slice_.blocks.front();
   for (int round = 0; round < 3; ++round)
-    EXPECT_THAT(TakeCheckpoints(slice_, {{block}}, 1, cache_), testing::ElementsAre(block.hash));
+    EXPECT_THAT(ProveBlocks(slice_, {{block}}, 1, cache_),
+                testing::ElementsAre(block.hash.GetPrefix()));
   EXPECT_EQ(CountUnstoredBytes(), page_bytes_);
 }
 

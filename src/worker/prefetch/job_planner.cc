@@ -1,6 +1,7 @@
 #include "worker/prefetch/job_planner.h"
 
 #include "trace/report_validation.h"
+#include "trace/step_resolver.h"
 
 namespace zenith {
 namespace {
@@ -42,7 +43,37 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
     const MutexLock replay_lock(self->mutex_);
     self->replay_.Refill();
   });
+  const auto on_hidden_accesses = [weak](const std::weak_ptr<const ReleaseTraces>& traces,
+                                         const PrefetchDirectory& directory,
+                                         std::span<const HiddenAccess> accesses) {
+    if (const auto self = weak.lock())
+      self->ObserveHiddenAccesses(traces.lock(), directory, accesses);
+  };
+  planner->replay_.SetHiddenReadCallback(on_hidden_accesses);
+  planner->subtrees_.emplace(
+      context,
+      SubtreeLoader::Options{options.tree, planner->replay_.budget(), planner->replay_.pattern(),
+                             std::bind_front(on_hidden_accesses, ReleaseTracesPtr())});
   return planner;
+}
+
+void JobPlanner::ObserveHiddenAccesses(const ReleaseTracesPtr& traces,
+                                       const PrefetchDirectory& directory,
+                                       std::span<const HiddenAccess> accesses) {
+  Profile steps;
+  for (const auto& [name, file_size, trace_unit] : accesses) {
+    if (trace_unit != PrefetchStep::kNoTraceUnit) continue;
+    if (name.empty()) {
+      steps.push_back({.path = directory.path, .kind = StepKind::kListing});
+    } else {
+      steps.push_back({*JoinStepPath(directory.path, name), file_size, 0, file_size});
+    }
+  }
+  last_access_time_ = GetMonotonicTime();
+  const MutexLock lock(mutex_);
+  subtrees_->ObserveHiddenAccesses(directory, accesses, /*is_own=*/traces == nullptr);
+  if (traces != nullptr) replay_.ObserveHiddenReads(*traces, accesses, steps);
+  RecordHiddenSteps(steps);
 }
 
 void JobPlanner::HandleSearchProgress(const ReleaseTracesPtr& traces) {
@@ -121,6 +152,7 @@ void JobPlanner::PlanAccess(const Access& access) {
   if (is_read && is_traced) remaining_untraced_files_ = kMaxUntracedFiles;
   if (is_read && !is_traced && access.offset == 0 && remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
+  if (is_read && !options_.is_profiled && subtrees_->ObserveRead(access, is_traced)) return;
   const auto holds_path = std::bind_front(&JobReplay::IsTraced, &replay_);
   heuristics_->ObserveAccess(access, {is_traced, remaining_untraced_files_ > 0, holds_path});
 }
@@ -128,12 +160,16 @@ void JobPlanner::PlanAccess(const Access& access) {
 bool JobPlanner::ReplayStep(const ProfileStep& step) {
   Profile inferred_steps;
   const bool is_traced = replay_.ObserveStep(step, inferred_steps);
-  for (const ProfileStep& inferred_step : inferred_steps) {
-    if (options_.is_profiled || !IsRecording()) continue;
-    recorder_->RecordStep(inferred_step);
+  RecordHiddenSteps(inferred_steps);
+  return is_traced;
+}
+
+void JobPlanner::RecordHiddenSteps(const Profile& steps) {
+  for (const ProfileStep& step : steps) {
+    if (options_.is_profiled || !IsRecording()) return;
+    recorder_->RecordStep(step);
     is_exact_ = false;
   }
-  return is_traced;
 }
 
 bool JobPlanner::NeedsExactPages(const Access& read) {

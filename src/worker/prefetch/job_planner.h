@@ -9,13 +9,15 @@
 
 #include "worker/prefetch/access_observer.h"
 #include "worker/prefetch/heuristics/heuristics.h"
+#include "worker/prefetch/subtree/subtree_loader.h"
 #include "worker/prefetch/trace/job_replay.h"
 #include "worker/prefetch/trace/trace_recorder.h"
 #include "worker/prefetch/trace/trace_search.h"
 
 namespace zenith {
 
-// Traces predict what they can, and the heuristics see the other reads. Thread-safe; never blocks.
+// Traces predict what they can, densely read subtrees are loaded whole, and the heuristics see the
+// other reads. Thread-safe; never blocks.
 class JobPlanner {
  public:
   struct Options {
@@ -50,6 +52,10 @@ class JobPlanner {
   JobPlanner(const PrefetchContext& context, const Options& options);
 
   void HandleSearchProgress(const ReleaseTracesPtr& traces);
+  // `traces` is null for the accesses of `subtrees_`.
+  void ObserveHiddenAccesses(const ReleaseTracesPtr& traces, const PrefetchDirectory& directory,
+                             std::span<const HiddenAccess> accesses);
+  void RecordHiddenSteps(const Profile& steps) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void PlanDeferredAccesses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void PlanAccess(const Access& access) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns true if a trace holds `step`.
@@ -74,6 +80,7 @@ class JobPlanner {
   std::deque<ProfileStep> untraced_steps_ ABSL_GUARDED_BY(mutex_);
 
   JobReplay replay_ ABSL_GUARDED_BY(mutex_);
+  std::optional<SubtreeLoader> subtrees_ ABSL_GUARDED_BY(mutex_);
   std::optional<Heuristics> heuristics_ ABSL_GUARDED_BY(mutex_);
   int remaining_untraced_files_ ABSL_GUARDED_BY(mutex_) = 0;
 

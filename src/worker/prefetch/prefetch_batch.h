@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -44,24 +45,46 @@ inline PrefetchStreamPtr MakeStream(PrefetchStream stream) {
   return std::make_shared<const PrefetchStream>(std::move(stream));
 }
 
+struct PrefetchDirectory {
+  std::string path;         // From the root, without a leading slash or a symlink.
+  uint64_t name_count = 0;  // Of its listing.
+};
+using PrefetchDirectoryPtr = std::shared_ptr<const PrefetchDirectory>;
+
+// Only PrefetchTarget::kPageCache uses names, so other targets ignore lookups and listings.
 struct PrefetchStep {
   enum class Kind {
     kLookup,   // Of a present or an absent name. If `entry` is a symlink, its target is read too.
-    kListing,  // Of a whole directory.
-    kRange,    // Of a regular file. Implies the lookup of `path`.
+    kListing,  // Of all of `directory`.
+    kRange,    // Of a regular file. Implies its lookup.
   };
+  static constexpr uint32_t kNoTraceUnit = UINT32_MAX;
+
+  // Empty for kListing.
+  std::string_view GetName() const { return entry != nullptr ? entry->name : absent_name; }
 
   Kind kind = Kind::kLookup;
-  // From the root, without a leading slash or a symlink before the last name. Only
-  // PrefetchTarget::kPageCache uses it, so other targets ignore lookups and listings.
-  std::string path;
-  EntryPtr entry;  // The entry at `path`. Required for kRange, and otherwise optional.
+  // Consecutive steps with the same pointer share one path walk, and at most one listing.
+  PrefetchDirectoryPtr directory;
+  EntryPtr entry;  // Null for kListing and for an absent name.
   // For kRange. The range is clamped to the file. For the page cache, it is extended to whole
   // pages, and then to the other pages of its blocks, which are decompressed anyway.
   uint64_t offset = 0;
   uint64_t length = 0;
-  bool is_file_read_whole = false;  // The job is expected to read every page of the file.
+  bool is_file_read_whole = false;     // The job is expected to read every page of the file.
+  uint32_t trace_unit = kNoTraceUnit;  // See HiddenAccess.
+  std::string absent_name;
 };
+
+// A process has used a preloaded file or listing, for which the kernel sent no request.
+struct HiddenAccess {
+  std::string_view name;  // Empty for a listing. Valid during the callback only.
+  uint64_t file_size = 0;
+  uint32_t trace_unit = PrefetchStep::kNoTraceUnit;  // Of the step that preloaded the file.
+};
+// Receives consecutive accesses in one directory. Must not block.
+using HiddenAccessCallback =
+    std::function<void(const PrefetchDirectory& directory, std::span<const HiddenAccess> accesses)>;
 
 // Steps start roughly in order. A block that several ranges of one batch share is decompressed
 // once, and adjacent blocks share a request, so a batch should hold several MiB if it can.
@@ -77,6 +100,13 @@ struct PrefetchBatch {
   // Unless the client stops first, runs once, when the batch has reached its target, has failed or
   // was dropped.
   std::function<void(const Status&)> on_done;
+  // Optional. Runs on any thread, a few milliseconds after the first read(2) of a preloaded file.
+  HiddenAccessCallback on_hidden_accesses;
+  // The job's order is unknown, so that only a growing budget gets ahead of it.
+  bool is_unordered = false;
+  // No trace holds these steps, so `on_hidden_accesses` also gets listings and files that are only
+  // opened, as for mmap. Where that is impossible, the target is kWorker. kSite only hints.
+  bool is_untraced = false;
 };
 
 }  // namespace zenith

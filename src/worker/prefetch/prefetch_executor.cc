@@ -41,6 +41,11 @@ PreloadTarget* PrefetchExecutor::GetPreloadTarget() const {
   return preload_target_ != nullptr && preload_target_->IsAvailable() ? preload_target_ : nullptr;
 }
 
+bool PrefetchExecutor::CanWatchAccesses() const {
+  PreloadTarget* target = GetPreloadTarget();
+  return target != nullptr && target->CanWatchAccesses();
+}
+
 void PrefetchExecutor::Stop() {
   is_stopped_ = true;
   thread_.WaitUntilIdle();
@@ -94,7 +99,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
 }
 
 void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
-                                    const PrefetchStreamPtr& guess_stream) {
+                                    const PrefetchStreamPtr& guess_stream, bool only_hints) {
   const SourceSelector& sources = fetcher_.sources();
   std::vector<ObjectRef> hints;
   PrefetchBatch fetches;
@@ -109,7 +114,7 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
     if (guess_stream != nullptr) ChargeBlock(guess_stream, pack, /*is_guess=*/true);
     if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) {
       hints.push_back(block.pack);
-    } else {
+    } else if (!only_hints) {
       fetches.blocks.push_back(pack);
     }
   }
@@ -124,20 +129,20 @@ void PrefetchExecutor::ChargeBlock(const PrefetchStreamPtr& stream, const BlockR
   if (!is_guess) CountReplayedBytes(cost);
   AddCharge(
       {stream, cost, is_guess, stream->budget->Spend(cost), is_guess ? 0 : cost.GetSizeBytes()},
-      block.hash);
+      block.hash.GetPrefix());
 }
 
-void PrefetchExecutor::AddCharge(Charge charge, const Hash& hash) {
+void PrefetchExecutor::AddCharge(Charge charge, uint64_t key) {
   const MutexLock lock(mutex_);
-  charges_.Insert(hash);
-  std::vector<Charge>& charges = *charges_.Find(hash);
+  charges_.Insert(key);
+  std::vector<Charge>& charges = *charges_.Find(key);
   std::erase_if(charges, [](const Charge& other) { return other.stream.expired(); });
   if (charges.size() < kMaxChargesPerBlock) charges.push_back(std::move(charge));
 }
 
 bool PrefetchExecutor::IsCharged(const BlockRef& block) {
   const MutexLock lock(mutex_);
-  const std::vector<Charge>* charges = charges_.Find(block.hash);
+  const std::vector<Charge>* charges = charges_.Find(block.hash.GetPrefix());
   return charges != nullptr && std::ranges::any_of(*charges, [](const Charge& charge) {
            const PrefetchStreamPtr stream = charge.stream.lock();
            return stream != nullptr && stream->target != PrefetchTarget::kSite;
@@ -145,30 +150,40 @@ bool PrefetchExecutor::IsCharged(const BlockRef& block) {
 }
 
 uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint64_t length) {
-  static Counter& confirmed_bytes =
-      GetCounter("zenith_client_replayed_used_bytes_total",
-                 "An estimate, from samples, of the replayed content that jobs then read.");
   const auto extents = catalogs_.memory_reader().GetExtents(file, offset, length);
   if (!extents.ok()) return 0;
   uint64_t missed_bytes = 0;
-  bool should_resume = false;
+  absl::flat_hash_set<Hash> missed_blocks;
+  std::vector<uint64_t> keys;
   for (const BlockRef& block : ListBlocks(*extents)) {
-    if (blocks_.Locate(block) == BlockStore::Location::kAbsent)
+    if (blocks_.Locate(block) == BlockStore::Location::kAbsent &&
+        missed_blocks.insert(block.hash).second) {
       missed_bytes += GetFetchCostBytes(block);
-    for (const Hash& checkpoint : {block.hash, block.pack.hash}) {
-      const MutexLock lock(mutex_);
-      const std::vector<Charge>* charges = charges_.Find(checkpoint);
-      if (charges == nullptr) continue;
-      for (const auto& [key, cost, is_guess, position, estimated_used_bytes] : *charges) {
-        if (const PrefetchStreamPtr stream = key.lock()) stream->budget->Confirm(cost, position);
-        confirmed_bytes.Increment(static_cast<double>(estimated_used_bytes));
-        should_resume |= !is_guess;
-      }
-      charges_.Erase(checkpoint);
     }
+    keys.insert(keys.end(), {block.hash.GetPrefix(), block.pack.hash.GetPrefix()});
+  }
+  ConfirmCharges(keys);
+  return missed_bytes;
+}
+
+void PrefetchExecutor::ConfirmCharges(std::span<const uint64_t> keys) {
+  static Counter& confirmed_bytes =
+      GetCounter("zenith_client_replayed_used_bytes_total",
+                 "An estimate, from samples, of the replayed content that jobs then read.");
+  bool should_resume = false;
+  for (const uint64_t key : keys) {
+    const MutexLock lock(mutex_);
+    const std::vector<Charge>* charges = charges_.Find(key);
+    if (charges == nullptr) continue;
+    for (const auto& [stream_key, cost, is_guess, position, estimated_used_bytes] : *charges) {
+      if (const PrefetchStreamPtr stream = stream_key.lock())
+        stream->budget->Confirm(cost, position);
+      confirmed_bytes.Increment(static_cast<double>(estimated_used_bytes));
+      should_resume |= !is_guess;
+    }
+    charges_.Erase(key);
   }
   if (should_resume) Resume();
-  return missed_bytes;
 }
 
 void PrefetchExecutor::Resume() {
@@ -241,6 +256,9 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   if (slice_bytes == 0) return false;
   PreloadTarget* target =
       stream->target == PrefetchTarget::kPageCache ? GetPreloadTarget() : nullptr;
+  const bool is_watched =
+      target != nullptr && batch->plan.on_hidden_accesses && target->CanWatchAccesses();
+  if (batch->plan.is_untraced && !is_watched) target = nullptr;
   uint64_t max_stored_bytes = target != nullptr ? kMaxSliceStoredBytes : slice_bytes;
   if (stream->is_urgent && !batch->is_guess) {
     max_stored_bytes = stream->GetAvailableBytes() / kCostPerFetchedByte + kMaxUrgentOverdraftBytes;
@@ -248,11 +266,12 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   Slice slice =
       TakeSlice(batch->plan, batch->position, slice_bytes, std::min(slice_bytes, max_stored_bytes),
                 catalogs_.MakeReader(*batch->loads), target);
+  if (!is_watched) slice.watch_items.clear();
   const Status status = slice.status;
   if (stream->target == PrefetchTarget::kSite) {
-    RequestPacks(slice.blocks, nullptr);
+    RequestPacks(slice.blocks, nullptr, /*only_hints=*/batch->plan.is_untraced);
   } else if (!slice.is_empty()) {
-    if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr);
+    if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr, batch->plan.is_unordered);
     LoadSlice(batch, std::move(slice), target, stream->is_urgent);
   }
   if (IsPending(status)) {
@@ -273,7 +292,8 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   return true;
 }
 
-void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored) {
+void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored,
+                                   bool is_unordered) {
   const bool is_limited = stream->limits.initial_bytes != WasteBudget::Limits::kUnlimitedBytes;
   std::vector<BlockRef> absent_blocks;
   std::vector<BlockRef> other_blocks;
@@ -283,33 +303,37 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
     return !is_stored && location == BlockStore::Location::kLocal;
   });
   if (!is_limited) return;
-  if (is_stored) return ChargeStoredSlice(stream, slice, absent_blocks, other_blocks);
+  if (is_stored) {
+    return ChargeStoredSlice(stream, slice, is_unordered ? 100 : ChooseProvenPercent(*stream),
+                             absent_blocks, other_blocks);
+  }
   for (const BlockRef& block : absent_blocks) ChargeBlock(stream, block, /*is_guess=*/false);
 }
 
 void PrefetchExecutor::ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice,
+                                         uint64_t proven_percent,
                                          std::span<const BlockRef> absent_blocks,
                                          std::span<const BlockRef> other_blocks) {
   const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
   const WasteBudget::Cost cost{kCostPerFetchedByte * absent_bytes,
                                slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size()};
-  absl::flat_hash_set<Hash> content_checkpoints = TakeCheckpoints(
-      slice, absent_blocks, 1 + absent_bytes * ChooseProvenPercent(*stream) / 100, cache_);
+  absl::flat_hash_set<uint64_t> proven_keys =
+      ProveBlocks(slice, absent_blocks, 1 + absent_bytes * proven_percent / 100, cache_);
   // A warm cache holds the blocks that jobs use and lacks the others. So the content of a mostly
-  // cached slice has a checkpoint of its own.
+  // cached slice has a proof of its own.
   if (2 * absent_bytes <= slice.stored_bytes)
-    content_checkpoints = TakeCheckpoints(slice, other_blocks, 1, cache_);
+    proven_keys = ProveBlocks(slice, other_blocks, 1, cache_);
   const uint64_t position = stream->budget->Spend(cost);
   for (const BlockRef& block : absent_blocks)
     AddCharge({.stream = stream, .cost = {GetFetchCostBytes(block)}, .position = position},
-              block.hash);
-  if (!content_checkpoints.empty()) CountReplayedBytes(cost);
-  for (const Hash& hash : content_checkpoints) {
+              block.hash.GetPrefix());
+  if (!proven_keys.empty()) CountReplayedBytes(cost);
+  for (const uint64_t key : proven_keys) {
     AddCharge({.stream = stream,
-               .cost = {.content_bytes = cost.GetExcessContentBytes() / content_checkpoints.size()},
+               .cost = {.content_bytes = cost.GetExcessContentBytes() / proven_keys.size()},
                .position = position,
-               .estimated_used_bytes = cost.GetSizeBytes() / content_checkpoints.size()},
-              hash);
+               .estimated_used_bytes = cost.GetSizeBytes() / proven_keys.size()},
+              key);
   }
 }
 
@@ -327,7 +351,19 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
 
   const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
   const PreloadRequest request{batch->plan.tree, is_urgent};
-  if (target != nullptr) target->LookUpSteps(request, slice.steps, loads->BeginWait());
+  if (target != nullptr) {
+    const auto on_accesses = [this, on_hidden_accesses = batch->plan.on_hidden_accesses](
+                                 const PrefetchDirectory& directory,
+                                 std::span<const HiddenAccess> accesses,
+                                 std::span<const uint64_t> proven_blocks) {
+      if (is_stopped_) return;
+      ConfirmCharges(proven_blocks);
+      if (!accesses.empty()) on_hidden_accesses(directory, accesses);
+    };
+    target->LookUpSteps(request, slice.steps,
+                        {std::move(slice.watch_items), batch->plan.is_untraced, on_accesses},
+                        loads->BeginWait());
+  }
   blocks_.Load(slice.blocks, *loads);
   const auto end_slice = [this, batch, byte_count, activity = PrefetchActivity()] {
     window_bytes_ -= byte_count;

@@ -23,8 +23,9 @@ uint64_t GetFetchCostBytes(const BlockRef& block);
 // lookups of a slice overlap the fetch of its blocks, and its pages are stored when both have
 // ended. The slices in progress form the memory window.
 //
-// Only a request for a block confirms its fetch, and the kernel sends none for a stored page. So
-// some pages of a slice, its checkpoints, are fetched but not stored.
+// Only a read of a block confirms its fetch, and the kernel sends no request for a stored page. It
+// reports the read of a watched file, which proves the block of a small one. Where that is not
+// enough, some pages of a slice, its checkpoints, are fetched but not stored.
 //
 // A failed fetch drops the other batches of its stream, so that prefetching adds no load to an
 // outage. Thread-safe; no method blocks.
@@ -62,6 +63,9 @@ class PrefetchExecutor {
   // Call after a budget has grown or a stream was destroyed.
   void Resume();
 
+  // True if pages can be stored without hiding their use.
+  bool CanWatchAccesses() const;
+
   SiteModel& site() { return site_; }
   uint64_t max_lookahead_bytes() const { return max_lookahead_bytes_; }
 
@@ -92,8 +96,10 @@ class PrefetchExecutor {
   // Returns null unless the target is available.
   PreloadTarget* GetPreloadTarget() const;
   bool Enqueue(Batch batch);
-  // Records that a read of the block or pack `hash` confirms `charge`, which is already spent.
-  void AddCharge(Charge charge, const Hash& hash);
+  // Records that a read of the block or pack with the hash prefix `key` confirms `charge`, which is
+  // already spent.
+  void AddCharge(Charge charge, uint64_t key);
+  void ConfirmCharges(std::span<const uint64_t> keys);
   // Spends the cost of fetching `block`, and adds that charge.
   void ChargeBlock(const PrefetchStreamPtr& stream, const BlockRef& block, bool is_guess);
   // True if a running job has paid for fetching `block`, and no job has read it since.
@@ -101,7 +107,8 @@ class PrefetchExecutor {
   uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
   // Moves the packs of the absent `blocks` across the WAN, in order and once each. A Zenith proxy
   // gets hints, and from any other source they are fetched. `guess_stream` pays, unless it is null.
-  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream);
+  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream,
+                    bool only_hints = false);
   // Runs `event`, and then StartSlices, on the executor's thread.
   void PostEvent(std::function<void()> event);
 
@@ -113,8 +120,9 @@ class PrefetchExecutor {
   // Returns false if the first batch of `queue` has to wait.
   bool AdvanceQueue(std::deque<BatchPtr>& queue);
   // Spends the cost of `slice`, and with `is_stored` takes its checkpoints out of its ranges.
-  void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored);
-  void ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice,
+  void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored,
+                   bool is_unordered);
+  void ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice, uint64_t proven_percent,
                          std::span<const BlockRef> absent_blocks,
                          std::span<const BlockRef> other_blocks);
   void LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
@@ -137,8 +145,8 @@ class PrefetchExecutor {
 
   mutable Mutex mutex_;
   PreloadTarget* preload_target_ ABSL_GUARDED_BY(mutex_) = nullptr;
-  // By the hash of a block, or of a guessed pack.
-  RecentMap<Hash, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){14'000};
+  // By the hash prefix of a block, or of a guessed pack.
+  RecentMap<uint64_t, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){14'000};
 
   // These belong to the executor's thread.
   std::map<StreamKey, std::deque<BatchPtr>, std::owner_less<>> queues_;

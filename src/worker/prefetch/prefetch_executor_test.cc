@@ -33,7 +33,7 @@ class PrefetchExecutorTest : public ClientFixture {
 
   PrefetchStep MakeRange(const std::string& path, uint64_t offset = 0,
                          uint64_t length = UINT64_MAX) {
-    return {PrefetchStep::Kind::kRange, path, LookUp(path).value(), offset, length};
+    return {PrefetchStep::Kind::kRange, nullptr, LookUp(path).value(), offset, length};
   }
 
   std::future<Status> StartBatch(const PrefetchStreamPtr& stream, std::vector<PrefetchStep> steps) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <functional>
 #include <memory>
@@ -17,7 +18,7 @@ namespace zenith {
 class BlockCache;
 
 struct PreloadFile {
-  std::string path;
+  PrefetchDirectoryPtr directory;
   EntryPtr entry;
   std::array<uint64_t, 2> node_key{};
   bool is_read_whole = false;  // See PrefetchStep.
@@ -42,20 +43,42 @@ struct PreloadRequest {
   bool is_urgent = false;  // Its tasks overtake the others.
 };
 
+// Results of Hash::GetPrefix.
+using BlockKeys = absl::InlinedVector<uint64_t, 2>;
+
+// The steps whose use the kernel is to report.
+struct WatchRequest {
+  struct Item {
+    const PrefetchStep* step = nullptr;
+    BlockKeys proven_blocks;  // Those that every read of the file needs.
+  };
+  // Gets the first access of each item, and `proven_blocks` after its first read.
+  using Callback = std::function<void(const PrefetchDirectory&, std::span<const HiddenAccess>,
+                                      std::span<const uint64_t> proven_blocks)>;
+
+  std::vector<Item> items;  // In the order of their steps.
+  bool includes_opens = false;
+  Callback on_accesses;
+};
+
 // Best effort. Thread-safe; no method blocks. `on_done` runs once, on any thread.
 class PreloadTarget {
  public:
   virtual ~PreloadTarget() = default;
 
   virtual bool IsAvailable() const = 0;
+  // False if a WatchRequest would have no effect.
+  virtual bool CanWatchAccesses() = 0;
 
-  // Makes the kernel cache the names, listings and symlinks of `steps`.
+  // Makes the kernel cache the names, listings and symlinks of `steps`, which must stay valid until
+  // `on_done`, and starts `watches`.
   virtual void LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
-                           std::function<void()> on_done) = 0;
+                           WatchRequest watches, std::function<void()> on_done) = 0;
 
-  // Returns the parts of the range `step` that are neither cached nor claimed, without extents, and
-  // claims them. The caller must pass them to StorePages.
-  virtual std::vector<PageRange> ClaimPages(const PrefetchStep& step) = 0;
+  // Returns the parts of a range of the file of `step` that are neither cached nor claimed, without
+  // extents, and claims them. The caller must pass them to StorePages.
+  virtual std::vector<PageRange> ClaimPages(const PrefetchStep& step, uint64_t offset,
+                                            uint64_t end_offset) = 0;
 
   // Stores `ranges` in the page cache, except where `blocks` lacks a block or the kernel the inode.
   virtual void StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "worker/content/file_reader.h"
 #include "worker/prefetch/tuning.h"
@@ -13,8 +14,18 @@ namespace {
 // The work of a step, apart from its content, in bytes of content that take as long.
 constexpr uint64_t kStepWorkBytes = 8 * kKiB;
 
-bool HaveSameDirectory(std::string_view left, std::string_view right) {
-  return left.substr(0, left.rfind('/') + 1) == right.substr(0, right.rfind('/') + 1);
+// Returns the blocks that a mount without prefetching would fetch for any read of `file`. `extents`
+// are some of its extents.
+BlockKeys ListProvenBlocks(const Entry& file, std::span<const FileExtent> extents) {
+  if (extents.front().file_offset > 0 || GetEndOffset(extents.back()) < file.size) return {};
+  const bool is_one_page = std::cmp_less_equal(file.size, getpagesize());
+  BlockKeys keys;
+  for (const auto& [file_offset, extent] : extents) {
+    if (!is_one_page && extent.block != extents.front().extent.block) return {};
+    if (extent.block && std::ranges::count(keys, extent.block->hash.GetPrefix()) == 0)
+      keys.push_back(extent.block->hash.GetPrefix());
+  }
+  return keys;
 }
 
 class SliceBuilder {
@@ -29,12 +40,11 @@ class SliceBuilder {
     cost_bytes += block.content_size;
   }
 
-  // `step` is a range that lies within its file.
-  Status AddRange(const PrefetchStep& step) {
+  // The range lies within the file of `step`.
+  Status AddRange(const PrefetchStep& step, uint64_t offset, uint64_t length) {
     const uint64_t page_bytes = target_ != nullptr ? getpagesize() : 1;
-    uint64_t offset = RoundDown(step.offset, page_bytes);
-    uint64_t end_offset =
-        std::min(RoundUp(step.offset + step.length, page_bytes), step.entry->size);
+    uint64_t end_offset = std::min(RoundUp(offset + length, page_bytes), step.entry->size);
+    offset = RoundDown(offset, page_bytes);
     ZENITH_ASSIGN_OR_RETURN(const auto extents,
                             reader_.GetExtents(*step.entry, offset, end_offset - offset));
     const uint64_t initial_cost_bytes = cost_bytes;
@@ -49,17 +59,18 @@ class SliceBuilder {
                          ? extent_end
                          : std::max(end_offset, RoundDown(extent_end, page_bytes));
       }
-      PrefetchStep extended = step;
-      extended.offset = offset;
-      extended.length = end_offset - offset;
-      for (const PageRange& claimed : target_->ClaimPages(extended)) {
-        const PageRange& range = slice.ranges.emplace_back(
-            MakePageRange(claimed.file, extents, claimed.begin_offset, claimed.end_offset));
-        for (const BlockRef& block : ListBlocks(range.extents)) AddBlock(block);
+      for (PageRange& claimed : target_->ClaimPages(step, offset, end_offset)) {
+        if (slice.watch_items.empty() || slice.watch_items.back().step->entry != step.entry)
+          slice.watch_items.push_back({&step, ListProvenBlocks(*step.entry, extents)});
+        const PageRange& range = slice.ranges.emplace_back(MakePageRange(
+            std::move(claimed.file), extents, claimed.begin_offset, claimed.end_offset));
+        for (const FileExtent& item : range.extents) {
+          if (item.extent.block) AddBlock(*item.extent.block);
+        }
       }
     }
     // Zeros, and repetitions of one block, must not make a slice arbitrarily large.
-    cost_bytes = std::max(cost_bytes, initial_cost_bytes + step.length / 4);
+    cost_bytes = std::max(cost_bytes, initial_cost_bytes + length / 4);
     return OkStatus();
   }
 
@@ -109,7 +120,7 @@ Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t ma
     const PrefetchStep& step = batch.steps[index];
     // The small files of a directory share blocks, which two slices would both decompress.
     const bool may_share_blocks = index > first_index && position.step_offset == 0 &&
-                                  HaveSameDirectory(step.path, batch.steps[index - 1].path);
+                                  step.directory == batch.steps[index - 1].directory;
     if (builder.cost_bytes >= (may_share_blocks ? 3 * max_bytes : max_bytes)) break;
     if (builder.slice.stored_bytes >= max_stored_bytes) break;  // Bounds the overdraft of a budget.
     uint64_t remaining_bytes = 0;
@@ -119,12 +130,12 @@ Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t ma
           std::min(step.length, step.entry->size - step.offset) - position.step_offset;
     }
     if (remaining_bytes > 0) {
-      PrefetchStep part = step;
-      part.offset += position.step_offset;
-      part.length = std::min(remaining_bytes, max_bytes);
-      builder.slice.status = builder.AddRange(part);
+      builder.slice.status = builder.AddRange(step, step.offset + position.step_offset,
+                                              std::min(remaining_bytes, max_bytes));
       if (!builder.slice.status.ok()) break;
     }
+    if (step.kind == PrefetchStep::Kind::kListing && batch.is_untraced)
+      builder.slice.watch_items.push_back({&step});
     builder.cost_bytes += kStepWorkBytes;
     builder.slice.steps = std::span(batch.steps).subspan(first_index, index + 1 - first_index);
     position.step_offset = remaining_bytes > max_bytes ? position.step_offset + max_bytes : 0;

@@ -23,11 +23,12 @@ struct Slice {
   bool is_empty() const { return steps.empty() && blocks.empty(); }
   uint64_t CountClaimedBytes() const;
 
-  std::span<const PrefetchStep> steps;      // Those that it covers wholly or in part.
-  std::vector<PageRange> ranges;            // Claimed.
-  std::vector<BlockRef> blocks;             // In order of first use.
-  uint64_t stored_bytes = 0;                // Of `blocks`, as TakeSlice returns them.
-  std::vector<BlockRef> checkpoint_blocks;  // See TakeCheckpoints.
+  std::span<const PrefetchStep> steps;          // Those that it covers wholly or in part.
+  std::vector<PageRange> ranges;                // Claimed.
+  std::vector<BlockRef> blocks;                 // In order of first use.
+  uint64_t stored_bytes = 0;                    // Of `blocks`, as TakeSlice returns them.
+  std::vector<BlockRef> checkpoint_blocks;      // See ProveBlocks.
+  std::vector<WatchRequest::Item> watch_items;  // The listings, and the steps that have `ranges`.
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
 };

@@ -19,12 +19,14 @@ uint64_t WasteBudget::Cost::GetExcessContentBytes() const {
 }
 
 uint64_t WasteBudget::GetAvailableBytes(const Limits& limits) const {
+  const int64_t max_bytes =
+      parent_ ? static_cast<int64_t>(parent_->GetAvailableBytes(parent_limits_)) : INT64_MAX;
   const MutexLock lock(mutex_);
   const double used_bytes = static_cast<double>(confirmed_fetch_bytes_) +
                             limits.miss_weight * static_cast<double>(missed_fetch_bytes_);
   const int64_t allowed_bytes = static_cast<int64_t>(limits.initial_bytes) +
                                 static_cast<int64_t>(limits.waste_ratio * used_bytes);
-  return std::max<int64_t>(allowed_bytes - unconfirmed_bytes_, 0);
+  return std::clamp<int64_t>(allowed_bytes - unconfirmed_bytes_, 0, max_bytes);
 }
 
 uint64_t WasteBudget::GetLookaheadBytes() const {
@@ -39,6 +41,10 @@ double WasteBudget::GetFetchedFraction() const {
 }
 
 uint64_t WasteBudget::Spend(Cost cost) {
+  if (parent_ != nullptr) {
+    const MutexLock parent_lock(parent_->mutex_);
+    parent_->unconfirmed_bytes_ += GetChargedBytes(cost);  // Positions are those of this budget.
+  }
   const MutexLock lock(mutex_);
   spent_bytes_ += GetChargedBytes(cost);
   spent_fetch_bytes_ += cost.fetch_bytes;
@@ -47,6 +53,7 @@ uint64_t WasteBudget::Spend(Cost cost) {
 }
 
 void WasteBudget::Confirm(Cost cost, uint64_t position) {
+  if (parent_ != nullptr) parent_->Confirm(cost, /*position=*/0);
   const MutexLock lock(mutex_);
   unconfirmed_bytes_ -= GetChargedBytes(cost);
   confirmed_fetch_bytes_ += cost.fetch_bytes;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 
 #include "base/mutex.h"
 
@@ -12,7 +13,7 @@ namespace zenith {
 // The cost of predictions, and the part of it that the job has used. The unconfirmed cost stays
 // under `initial_bytes` plus `waste_ratio` times the fetch cost of what the job has used. So the
 // lookahead of accurate predictions grows with the job's progress, and inaccurate ones stop.
-// Confirm the fetch of a block only after a request for that block, never by inference from others:
+// Confirm the fetch of a block only after a read of that block, never by inference from others:
 // the bound then holds for every job and every trace.
 // Thread-safe.
 class WasteBudget {
@@ -38,6 +39,11 @@ class WasteBudget {
     uint64_t content_bytes = 0;
   };
 
+  WasteBudget() = default;
+  // Every cost is also spent and confirmed in `parent`, and is available only within its limits.
+  WasteBudget(std::shared_ptr<WasteBudget> parent, const Limits& parent_limits)
+      : parent_(std::move(parent)), parent_limits_(parent_limits) {}
+
   uint64_t GetAvailableBytes(const Limits& limits) const;
   // Returns the bytes that were predicted after the latest ones that the job has reached.
   uint64_t GetLookaheadBytes() const;
@@ -52,6 +58,8 @@ class WasteBudget {
   void RecordMiss(Cost cost);
 
  private:
+  const std::shared_ptr<WasteBudget> parent_;
+  const Limits parent_limits_{};
   mutable Mutex mutex_;
   // Negative if Confirm is called for a cost that was not spent.
   int64_t unconfirmed_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

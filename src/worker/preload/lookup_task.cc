@@ -3,6 +3,8 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
+#include <sys/inotify.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -12,7 +14,7 @@
 namespace zenith {
 namespace {
 
-enum RecordType : uint64_t { kDirectory, kLookup, kReadLink, kReadAhead, kSequentialRead };
+enum RecordType : uint64_t { kDirectory, kLookup, kReadLink, kReadAhead, kSequentialRead, kWatch };
 
 // The most that one POSIX_FADV_WILLNEED reads with the kernel's default settings.
 constexpr uint64_t kMaxAdviceBytes = 128 * kKiB;
@@ -59,11 +61,22 @@ void ReadSequentially(const FileDescriptor& file) {
   }
 }
 
+// Uses a mapping, because inotify would report a read(2) as a job's.
 void WaitForPage(const FileDescriptor& file, uint64_t offset) {
-  // Without the advice, this read could start the kernel's read-ahead beyond the range.
-  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
-  char byte = 0;
-  std::ignore = pread(file.get(), &byte, 1, static_cast<off_t>(offset));
+  void* page = mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, file.get(), static_cast<off_t>(offset));
+  if (page == MAP_FAILED) return;
+  madvise(page, 1, MADV_RANDOM);  // Otherwise the fault could start the kernel's read-ahead.
+  madvise(page, 1, MADV_POPULATE_READ);
+  munmap(page, 1);
+}
+
+// Returns the watch ID, or the negated errno.
+int AddDirectoryWatch(const FileDescriptor& inotify, const FileDescriptor& directory,
+                      uint32_t event_mask) {
+  if (!directory.is_valid()) return -EBADF;
+  const std::string path = fmt::format("/proc/self/fd/{}", directory.get());
+  const int watch_id = inotify_add_watch(inotify.get(), path.c_str(), event_mask | IN_MASK_ADD);
+  return watch_id >= 0 ? watch_id : -errno;
 }
 
 }  // namespace
@@ -77,6 +90,8 @@ LookupTaskEncoder::LookupTaskEncoder(const MountedTree& tree) {
 void LookupTaskEncoder::AddDirectory(std::string_view path, uint64_t listed_entry_count) {
   AddRecord(kDirectory, path.empty() ? "." : path, 0, listed_entry_count);
 }
+
+void LookupTaskEncoder::AddWatch(uint32_t event_mask) { AddRecord(kWatch, "", event_mask, 0); }
 
 void LookupTaskEncoder::AddLookup(std::string_view name) { AddRecord(kLookup, name, 0, 0); }
 
@@ -101,8 +116,9 @@ void LookupTaskEncoder::AddRecord(uint64_t type, std::string_view name, uint64_t
   ++record_count_;
 }
 
-void RunLookupTask(std::string_view task, const FileDescriptor& mount) {
-  ByteReader reader(task);
+void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify) {
+  ByteReader reader(slot.GetBytes());
+  size_t watch_count = 0;
   const FileDescriptor tree = OpenBeneath(mount, reader.ReadNulTerminated().data(), O_PATH);
   FileDescriptor directory;
   FileDescriptor last_file;
@@ -115,6 +131,8 @@ void RunLookupTask(std::string_view task, const FileDescriptor& mount) {
     if (type == kDirectory) {
       directory = OpenBeneath(tree, name, O_DIRECTORY | (length > 0 ? O_RDONLY : O_PATH));
       if (length > 0) ListDirectory(directory, length);
+    } else if (type == kWatch) {
+      slot.watch_ids.at(watch_count++) = AddDirectoryWatch(inotify, directory, offset);
     } else if (type == kLookup) {
       LookUpName(directory, name);
     } else if (char first_byte = 0; type == kReadLink) {

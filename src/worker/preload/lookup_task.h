@@ -6,6 +6,7 @@
 
 #include "base/byte_stream.h"
 #include "base/file_descriptor.h"
+#include "worker/preload/preload_slot.h"
 #include "worker/revision/revision.h"
 
 namespace zenith {
@@ -17,6 +18,8 @@ class LookupTaskEncoder {
 
   // Enters the directory at `path`, and lists at least its first `listed_entry_count` entries.
   void AddDirectory(std::string_view path, uint64_t listed_entry_count);
+  // Adds an inotify watch for that directory.
+  void AddWatch(uint32_t event_mask);
   // These concern a name in that directory.
   void AddLookup(std::string_view name);
   void AddReadLink(std::string_view name);
@@ -37,6 +40,6 @@ class LookupTaskEncoder {
 
 // Runs an encoded task beneath the root `mount`. Errors are ignored: the job then makes the request
 // itself.
-void RunLookupTask(std::string_view task, const FileDescriptor& mount);
+void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify);
 
 }  // namespace zenith

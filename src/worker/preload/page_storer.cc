@@ -18,10 +18,12 @@ PageTracker::Range GetTrackedRange(const PageRange& range) {
 
 }  // namespace
 
-std::vector<PageRange> PageStorer::ClaimPages(const PrefetchStep& step) {
-  const auto file = std::make_shared<const PreloadFile>(PreloadFile{
-      step.path, step.entry, ComputeFileKey(step.path, *step.entry), step.is_file_read_whole});
-  const PageTracker::Range range{file->node_key[0], step.offset, step.offset + step.length};
+std::vector<PageRange> PageStorer::ClaimPages(const PrefetchStep& step, uint64_t offset,
+                                              uint64_t end_offset) {
+  const NodeKey key = ComputeFileKey(JoinPath(step.directory->path, step.GetName()), *step.entry);
+  const auto file = std::make_shared<const PreloadFile>(
+      PreloadFile{step.directory, step.entry, key, step.is_file_read_whole});
+  const PageTracker::Range range{key[0], offset, end_offset};
   const bool has_inode = table_.FindNode(file->node_key) != 0;
   std::vector<PageRange> ranges;
   const MutexLock lock(mutex_);

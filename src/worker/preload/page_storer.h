@@ -19,7 +19,7 @@ class PageStorer {
   PageStorer(InodeTable& table, TaskScheduler& scheduler) : table_(table), scheduler_(scheduler) {}
 
   // See PreloadTarget.
-  std::vector<PageRange> ClaimPages(const PrefetchStep& step);
+  std::vector<PageRange> ClaimPages(const PrefetchStep& step, uint64_t offset, uint64_t end_offset);
   void ReleaseClaim(const PageRange& range);
 
   // Stores results of CutIntoPieces and ends their claims. Each task holds a copy of `completion`.

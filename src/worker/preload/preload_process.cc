@@ -137,14 +137,14 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
     size_t slot_index = 0;
     if (TEMP_FAILURE_RETRY(recv(socket, &slot_index, sizeof(slot_index), MSG_PEEK)) <= 0) _exit(0);
     iovec part{&slot_index, sizeof(slot_index)};
-    FileDescriptor mount;
+    std::array<FileDescriptor, 2> descriptors;  // The mount and the inotify instance.
     // Another thread took the task.
-    if (ReceiveWithDescriptor(socket, {&part, 1}, mount) <= 0) continue;
+    if (ReceiveWithDescriptors(socket, {&part, 1}, descriptors) <= 0) continue;
     PreloadSlot& slot = GetSlot(kind, slot_index);
     ++slot.handover_count;
     kind == PreloadTaskKind::kStore
         ? RunStoreTask(slot, buffer_pool_->GetReadOnlyBytes(), device_descriptor, cache)
-        : RunLookupTask(slot.GetBytes(), mount);
+        : RunLookupTask(slot, descriptors[0], descriptors[1]);
     ++slot.handover_count;
     SendWithDescriptor(socket, {&part, 1}, -1);
   }
@@ -165,12 +165,13 @@ PreloadSlot& PreloadProcess::GetSlot(PreloadTaskKind kind, size_t slot_index) co
 }
 
 bool PreloadProcess::StartTask(PreloadTaskKind kind, size_t slot_index, const FileDescriptor& mount,
-                               std::shared_ptr<const void> input) {
+                               std::shared_ptr<const void> input, int inotify_descriptor) {
   const MutexLock lock(mutex_);
   task_inputs_[{kind, slot_index}] = std::move(input);
   iovec part{&slot_index, sizeof(slot_index)};
-  return SendWithDescriptor(GetSocket(kind), {&part, 1},
-                            kind == PreloadTaskKind::kLookup ? mount.get() : -1);
+  return SendWithDescriptors(
+      GetSocket(kind), {&part, 1},
+      {{kind == PreloadTaskKind::kLookup ? mount.get() : -1, inotify_descriptor}});
 }
 
 std::optional<size_t> PreloadProcess::ReceiveFinishedSlot(PreloadTaskKind kind) {

@@ -41,11 +41,12 @@ class PreloadProcess {
   // Holds this daemon's HTTP responses, which the process can read but not change.
   const BufferPool& buffer_pool() const { return *buffer_pool_; }
 
-  // Never blocks. A lookup task needs `mount`, the root of the mount. `input` owns the pooled
-  // buffers that the task reads; it is kept until the task or the process has ended, because a
-  // reused buffer would hold other, unverified bytes. Returns false if the process has exited.
+  // Never blocks. A lookup task needs `mount`, the root of the mount, and for watches
+  // `inotify_descriptor`. `input` owns the pooled buffers that the task reads; it is kept until the
+  // task or the process has ended, because a reused buffer would hold other, unverified bytes.
+  // Returns false if the process has exited.
   bool StartTask(PreloadTaskKind kind, size_t slot_index, const FileDescriptor& mount,
-                 std::shared_ptr<const void> input);
+                 std::shared_ptr<const void> input, int inotify_descriptor = -1);
   // Becomes readable when a task has ended or the process has exited.
   int GetSocket(PreloadTaskKind kind) const { return sockets_[static_cast<size_t>(kind)].get(); }
   // Call when the socket is readable. Returns nullopt if the process has exited.

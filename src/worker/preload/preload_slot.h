@@ -14,6 +14,7 @@ namespace zenith {
 struct PreloadSlot {
   enum class PieceState : uint8_t { kQueued, kCancelled, kStored };
   static constexpr size_t kMaxPieceCount = 256;
+  static constexpr size_t kMaxWatchCount = 64;
 
   // Returns false, and appends nothing, if `bytes` do not fit.
   bool AppendBytes(std::string_view bytes) {
@@ -25,6 +26,8 @@ struct PreloadSlot {
 
   std::array<std::atomic<PieceState>, kMaxPieceCount> piece_states;  // Of a store task.
   uint64_t decoded_bytes;                                            // The result of a store task.
+  // The result of a lookup task: for each watch, its ID or the negated errno.
+  std::array<int, kMaxWatchCount> watch_ids;
   // Never read. Incrementing it before and after a task orders the accesses of the threads that use
   // this slot in turn.
   std::atomic<uint64_t> handover_count;

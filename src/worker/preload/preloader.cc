@@ -1,6 +1,7 @@
 #include "worker/preload/preloader.h"
 
 #include <fcntl.h>
+#include <sys/inotify.h>
 
 #include "worker/inode/tree_view.h"
 #include "worker/preload/store_task.h"
@@ -9,56 +10,45 @@ namespace zenith {
 namespace {
 
 constexpr size_t kMaxQueuedGuesses = 256;
-constexpr size_t kLookupsPerTask = 64;
+constexpr size_t kLookupsPerTask = 2 * PreloadSlot::kMaxWatchCount;
 constexpr size_t kReadsPerTask = 16;
 // Listing this many entries with their attributes costs about as much as one lookup.
 constexpr uint64_t kEntriesPerLookup = 4;
-constexpr uint64_t kMinLookupsForListing = 3;
+constexpr uint64_t kMinLookupsForListing = 2;
 constexpr uint64_t kAllEntries = UINT32_MAX;
 
-struct DirectorySteps {
-  std::string_view path;
-  bool is_listed = false;
+// Returns the number of entries of the directory of `steps` if it is to be listed, or if that is
+// cheaper than their lookups. Otherwise returns 0.
+uint64_t ChooseListingSize(std::span<const PrefetchStep> steps) {
   uint64_t present_name_count = 0;
-  std::vector<const PrefetchStep*> lookups;
-};
-
-std::string_view GetName(std::string_view path) { return path.substr(path.rfind('/') + 1); }
-
-std::string_view GetDirectoryPath(std::string_view path) {
-  const size_t separator = path.rfind('/');
-  return separator == std::string_view::npos ? "" : path.substr(0, separator);
-}
-
-// Returns the directories of `steps` in order of first use.
-std::vector<DirectorySteps> GroupByDirectory(std::span<const PrefetchStep> steps) {
-  std::vector<DirectorySteps> directories;
-  absl::flat_hash_map<std::string_view, size_t> indexes_by_path;
+  const Entry* last_entry = nullptr;
   for (const PrefetchStep& step : steps) {
-    const bool is_listing = step.kind == PrefetchStep::Kind::kListing;
-    const std::string_view path =
-        is_listing ? std::string_view(step.path) : GetDirectoryPath(step.path);
-    const auto [found, is_new] = indexes_by_path.try_emplace(path, directories.size());
-    if (is_new) directories.push_back({path});
-    DirectorySteps& directory = directories[found->second];
-    directory.is_listed |= is_listing;
-    if (is_listing || (!directory.lookups.empty() && directory.lookups.back()->path == step.path)) {
-      continue;
-    }
-    directory.lookups.push_back(&step);
-    if (step.entry != nullptr) ++directory.present_name_count;
+    if (step.kind == PrefetchStep::Kind::kListing) return kAllEntries;
+    if (step.entry && std::exchange(last_entry, step.entry.get()) != step.entry.get())
+      ++present_name_count;
   }
-  return directories;
+  const uint64_t name_count = steps.front().directory->name_count;
+  const bool is_cheaper = present_name_count >= kMinLookupsForListing &&
+                          name_count <= present_name_count * kEntriesPerLookup;
+  return is_cheaper ? name_count : 0;
 }
 
-// Returns the number of entries of `directory` if listing it is cheaper than its lookups, or 0.
-uint64_t ChooseListingSize(const TreeView& tree, const DirectorySteps& directory) {
-  if (directory.is_listed) return kAllEntries;
-  if (directory.present_name_count < kMinLookupsForListing) return 0;
-  const EntryPtr entry = tree.FindEntry(directory.path).value_or(nullptr);
-  if (!IsDirectory(entry.get())) return 0;
-  const uint64_t name_count = entry->listing->name_count();
-  return name_count <= directory.present_name_count * kEntriesPerLookup ? name_count : 0;
+// `steps` share their directory.
+void AddDirectoryLookups(std::span<const PrefetchStep> steps, LookupTaskEncoder& task) {
+  task.AddDirectory(steps.front().directory->path, ChooseListingSize(steps));
+  std::string_view last_name;
+  for (const PrefetchStep& step : steps) {
+    const std::string_view name = step.GetName();
+    if (name.empty() || std::exchange(last_name, name) == name) continue;
+    step.entry&& step.entry->is_symlink() ? task.AddReadLink(name) : task.AddLookup(name);
+  }
+}
+
+// Removes the longest prefix of `items` that satisfies `predicate`, and returns it.
+template <typename Item>
+std::span<Item> TakePrefix(std::span<Item>& items, const auto& predicate) {
+  const size_t count = std::ranges::find_if_not(items, predicate) - items.begin();
+  return std::exchange(items, items.subspan(count)).first(count);
 }
 
 // The result calls `on_done` when its last copy is destroyed.
@@ -68,9 +58,9 @@ std::shared_ptr<void> MakeCompletion(std::function<void()> on_done) {
 
 }  // namespace
 
-void Preloader::Start(PreloadOptions options, InodeTable& table, const TreeReader& reader) {
+void Preloader::Start(PreloadOptions options, InodeTable& table) {
   options_ = std::move(options);
-  reader_ = &reader;
+  watcher_.emplace(table);
   scheduler_.emplace(*options_.process, options_.open_mount);
   storer_.emplace(table, *scheduler_);
 }
@@ -82,48 +72,73 @@ void Preloader::ObserveRead(const Node& file, const fuse_read_in& read) {
 
 void Preloader::SubmitGuess(LookupTaskEncoder task) {
   if (scheduler_->GetQueuedTaskCount(PreloadTaskKind::kLookup) >= kMaxQueuedGuesses) return;
-  SubmitLookups(std::move(task), nullptr, /*is_urgent=*/false);
+  SubmitLookups(std::move(task), std::make_shared<const Lookups>());
 }
 
-void Preloader::SubmitLookups(LookupTaskEncoder task, std::shared_ptr<void> completion,
-                              bool is_urgent) {
+void Preloader::SubmitLookups(LookupTaskEncoder task, std::shared_ptr<const Lookups> lookups,
+                              std::vector<WatchItems> watches) {
   if (task.record_count() == 0) return;
-  scheduler_->Submit(
-      PreloadTaskKind::kLookup,
-      {[bytes = task.TakeBytes()](PreloadSlot& slot) { return slot.AppendBytes(bytes); },
-       [completion = std::move(completion)] {}, is_urgent});
+  const auto used_slot = std::make_shared<const PreloadSlot*>();
+  auto encode = [bytes = task.TakeBytes(), used_slot](PreloadSlot& slot) {
+    slot.watch_ids.fill(-EBADF);
+    *used_slot = &slot;
+    return slot.AppendBytes(bytes);
+  };
+  auto add_watches = [this, lookups, used_slot, watches = std::move(watches)] {
+    for (size_t index = 0; *used_slot != nullptr && index < watches.size(); ++index) {
+      watcher_->AddItems(
+          lookups->inotify, (*used_slot)->watch_ids.at(index),
+          {watches[index].front().step->directory, lookups->request.tree, lookups->on_accesses},
+          watches[index]);
+    }
+  };
+  scheduler_->Submit(PreloadTaskKind::kLookup, {.encode = std::move(encode),
+                                                .on_done = std::move(add_watches),
+                                                .is_urgent = lookups->request.is_urgent,
+                                                .inotify = lookups->inotify});
 }
 
 void Preloader::LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
-                            std::function<void()> on_done) {
-  const auto& [tree, is_urgent] = request;
-  const std::shared_ptr<void> completion = MakeCompletion(std::move(on_done));
-  const TreeView view(*reader_, tree.revision, tree.is_live);
-  LookupTaskEncoder task(tree);
-  for (const DirectorySteps& directory : GroupByDirectory(steps)) {
-    const uint64_t listed_entry_count = ChooseListingSize(view, directory);
-    task.AddDirectory(directory.path, listed_entry_count);
-    for (const PrefetchStep* step : directory.lookups) {
-      const bool is_symlink = step->entry != nullptr && step->entry->is_symlink();
-      is_symlink ? task.AddReadLink(GetName(step->path)) : task.AddLookup(GetName(step->path));
+                            WatchRequest watches, std::function<void()> on_done) {
+  const AccessWatcher::Instance inotify = watches.items.empty() ? nullptr : watcher_->GetInstance();
+  const auto lookups = std::make_shared<const Lookups>(Lookups{
+      request, MakeCompletion(std::move(on_done)), std::move(watches.items),
+      std::make_shared<const WatchRequest::Callback>(std::move(watches.on_accesses)), inotify});
+  // Without `stores_partial_pages`, the preload process itself opens nearly every file.
+  const uint32_t event_mask =
+      IN_ACCESS | (watches.includes_opens && options_.stores_partial_pages ? IN_OPEN : 0);
+  WatchItems remaining_items = inotify != nullptr ? lookups->watch_items : WatchItems();
+  LookupTaskEncoder task(request.tree);
+  std::vector<WatchItems> task_watches;
+  while (!steps.empty()) {
+    const PrefetchDirectoryPtr& directory = steps.front().directory;
+    AddDirectoryLookups(
+        TakePrefix(steps, [&](const PrefetchStep& step) { return step.directory == directory; }),
+        task);
+    const WatchItems items = TakePrefix(
+        remaining_items, [&](const WatchRequest::Item& item) { return item.step < steps.data(); });
+    if (!items.empty()) {
+      task.AddWatch(event_mask);
+      task_watches.push_back(items);
     }
-    if (task.record_count() >= kLookupsPerTask) {
-      SubmitLookups(std::exchange(task, LookupTaskEncoder(tree)), completion, is_urgent);
+    if (task.record_count() >= kLookupsPerTask || steps.empty()) {
+      SubmitLookups(std::exchange(task, LookupTaskEncoder(request.tree)), lookups,
+                    std::exchange(task_watches, {}));
     }
   }
-  SubmitLookups(std::move(task), completion, is_urgent);
 }
 
 void Preloader::StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
                            BlockBytesMap blocks, std::function<void()> on_done) {
   const auto& [tree, is_urgent] = request;
-  const std::shared_ptr<void> completion = MakeCompletion(std::move(on_done));
+  const auto lookups =
+      std::make_shared<const Lookups>(Lookups{request, MakeCompletion(std::move(on_done))});
   const auto is_loaded = [&](const FileExtent& item) {
     return !item.extent.block || blocks.contains(item.extent.block->hash);
   };
   std::vector<PageRange> stored_pieces;
   LookupTaskEncoder reads(tree);
-  std::optional<std::string> directory_path;
+  PrefetchDirectoryPtr directory;
   for (PageRange& piece : CutIntoPieces(ranges)) {
     const bool has_blocks = std::ranges::all_of(piece.extents, is_loaded);
     if (has_blocks && (options_.stores_partial_pages || piece.checkpoint_cache != nullptr ||
@@ -133,17 +148,16 @@ void Preloader::StorePages(const PreloadRequest& request, std::vector<PageRange>
     }
     storer_->ReleaseClaim(piece);
     if (!has_blocks) continue;
-    if (directory_path != GetDirectoryPath(piece.file->path)) {
-      reads.AddDirectory(directory_path.emplace(GetDirectoryPath(piece.file->path)), 0);
-    }
-    reads.AddReadAhead(GetName(piece.file->path), piece.begin_offset,
+    if (std::exchange(directory, piece.file->directory) != piece.file->directory)
+      reads.AddDirectory(directory->path, 0);
+    reads.AddReadAhead(piece.file->entry->name, piece.begin_offset,
                        piece.end_offset - piece.begin_offset);
     if (reads.record_count() < kReadsPerTask) continue;
-    SubmitLookups(std::exchange(reads, LookupTaskEncoder(tree)), completion, is_urgent);
-    directory_path.reset();
+    SubmitLookups(std::exchange(reads, LookupTaskEncoder(tree)), lookups);
+    directory = nullptr;
   }
-  SubmitLookups(std::move(reads), completion, is_urgent);
-  storer_->StorePieces(std::move(stored_pieces), std::move(blocks), completion, is_urgent);
+  SubmitLookups(std::move(reads), lookups);
+  storer_->StorePieces(std::move(stored_pieces), std::move(blocks), lookups->completion, is_urgent);
 }
 
 }  // namespace zenith

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "worker/fuse/channel.h"
+#include "worker/preload/access_watcher.h"
 #include "worker/preload/kernel_support.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/page_storer.h"
@@ -22,8 +23,8 @@ struct PreloadOptions {
 // which creates their inodes, and then decompresses verified blocks into the page cache.
 class Preloader final : public PreloadTarget {
  public:
-  // Call at most once, before any other method. `reader` must not block.
-  void Start(PreloadOptions options, InodeTable& table, const TreeReader& reader);
+  // Call at most once, before any other method.
+  void Start(PreloadOptions options, InodeTable& table);
 
   bool IsOwnRequest(const Request& request) const {
     return options_.process != nullptr && options_.process->HasThread(request.header().pid);
@@ -35,20 +36,33 @@ class Preloader final : public PreloadTarget {
   void SubmitGuess(LookupTaskEncoder task);
 
   bool IsAvailable() const override { return scheduler_ && scheduler_->IsProcessRunning(); }
+  bool CanWatchAccesses() override { return watcher_->GetInstance() != nullptr; }
   void LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
-                   std::function<void()> on_done) override;
-  std::vector<PageRange> ClaimPages(const PrefetchStep& step) override {
-    return storer_->ClaimPages(step);
+                   WatchRequest watches, std::function<void()> on_done) override;
+  std::vector<PageRange> ClaimPages(const PrefetchStep& step, uint64_t offset,
+                                    uint64_t end_offset) override {
+    return storer_->ClaimPages(step, offset, end_offset);
   }
   void StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
                   BlockBytesMap blocks, std::function<void()> on_done) override;
 
  private:
-  // The task holds `completion` until it ends.
-  void SubmitLookups(LookupTaskEncoder task, std::shared_ptr<void> completion, bool is_urgent);
+  // What the lookup tasks of one call share.
+  struct Lookups {
+    PreloadRequest request;
+    std::shared_ptr<void> completion;  // Each task holds it until it ends.
+    std::vector<WatchRequest::Item> watch_items;
+    std::shared_ptr<const WatchRequest::Callback> on_accesses;
+    AccessWatcher::Instance inotify;
+  };
+  using WatchItems = std::span<const WatchRequest::Item>;
+
+  // `watches` has a part of `lookups->watch_items` for each watch of `task`.
+  void SubmitLookups(LookupTaskEncoder task, std::shared_ptr<const Lookups> lookups,
+                     std::vector<WatchItems> watches = {});
 
   PreloadOptions options_;
-  const TreeReader* reader_ = nullptr;
+  std::optional<AccessWatcher> watcher_;
   std::optional<PageStorer> storer_;
   std::optional<TaskScheduler> scheduler_;  // Last, because its thread uses the other members.
 };

@@ -115,7 +115,19 @@ class PreloaderTest : public testing::Test {
       extent.block->content_size = content.size();
       EXPECT_OK(disk_->Put(extent.block->hash, stored));
     }
-    return {Kind::kRange, path, std::make_shared<const Entry>(std::move(file)), offset, length};
+    return {Kind::kRange, GetDirectory(path), std::make_shared<const Entry>(std::move(file)),
+            offset, length};
+  }
+
+  PrefetchStep MakeLookup(const std::string& path) {
+    return {.directory = GetDirectory(path), .absent_name = path.substr(path.rfind('/') + 1)};
+  }
+
+  // Returns the directory that holds `path`.
+  PrefetchDirectoryPtr GetDirectory(const std::string& path) {
+    const std::string parent = std::filesystem::path(path).parent_path();
+    return directories_.try_emplace(parent, new PrefetchDirectory{parent, UINT32_MAX})
+        .first->second;
   }
 
   Status RunBatch(std::vector<PrefetchStep> steps) {
@@ -144,6 +156,7 @@ class PreloaderTest : public testing::Test {
   PrefetchStreamPtr stream_ = MakeStream({PrefetchTarget::kPageCache});
   std::mt19937 random_{1};
   FakeTree files_;
+  std::map<std::string, PrefetchDirectoryPtr> directories_;
   MountedTree tree_;
   TemporaryDirectory mount_point_;
   TemporaryDirectory cache_directory_;
@@ -294,12 +307,12 @@ TEST_F(PreloaderTest, ReplayedMetadataNeedsNoRequest) {
   Mount({{"a/b/file", ""}, {"listed/one", ""}, {"listed/two", ""}, {"link", "->a/b"}});
   for (const std::string prefix : {"", ".zenith/revisions/1/"}) {
     tree_.is_live = prefix.empty();
-    ASSERT_OK(RunBatch({{Kind::kLookup, "a/b/file"},
-                        {Kind::kLookup, "a/absent"},
-                        {Kind::kLookup, "../../outside"},
-                        {Kind::kLookup, std::string("a/nul\0byte", 10)},
-                        {Kind::kLookup, "link", FindEntry("link")},
-                        {Kind::kListing, "listed"}}));
+    ASSERT_OK(RunBatch({MakeLookup("a/b/file"),
+                        MakeLookup("a/absent"),
+                        MakeLookup("../../outside"),
+                        MakeLookup(std::string("a/nul\0byte", 10)),
+                        {Kind::kLookup, GetDirectory("link"), FindEntry("link")},
+                        {Kind::kListing, GetDirectory("listed/one")}}));
     const auto count_requests = [] {
       return GetRequestCount("lookup") + GetRequestCount("readlink") + GetRequestCount("readdir") +
              GetRequestCount("readdirplus");

@@ -83,9 +83,11 @@ void TaskScheduler::StartTasks(PreloadTaskKind kind) {
     PreloadSlot& slot = process_.GetSlot(kind, slot_index);
     while (!task && (task = TakeTask(kind))) {
       slot.size = 0;
-      const bool has_started =
-          is_process_running_ && (kind != PreloadTaskKind::kLookup || PrepareMount()) &&
-          task->encode(slot) && process_.StartTask(kind, slot_index, mount_, task->input);
+      const bool has_started = is_process_running_ &&
+                               (kind != PreloadTaskKind::kLookup || PrepareMount()) &&
+                               task->encode(slot) &&
+                               process_.StartTask(kind, slot_index, mount_, task->input,
+                                                  task->inotify ? task->inotify->get() : -1);
       if (!has_started) std::exchange(task, std::nullopt)->on_done();
     }
   }

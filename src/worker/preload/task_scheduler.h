@@ -21,8 +21,9 @@ struct PreloadTask {
   std::function<bool(PreloadSlot& slot)> encode;
   // Runs when the task has ended or is dropped, before its slot is reused.
   std::function<void()> on_done;
-  bool is_urgent = false;             // It overtakes the queued tasks that are not.
-  std::shared_ptr<const void> input;  // See PreloadProcess::StartTask.
+  bool is_urgent = false;                         // It overtakes the queued tasks that are not.
+  std::shared_ptr<const void> input;              // See PreloadProcess::StartTask.
+  std::shared_ptr<const FileDescriptor> inotify;  // For the watches of a lookup task.
 };
 
 // Feeds tasks to the preload process, in order for each kind. Callers bound their number.

@@ -125,7 +125,7 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
     context.ObserveAccess(request, call, read);
   }
   // `zenith prefetch` reads with O_DIRECT, and relies on the disk cache afterwards.
-  if ((request.GetArgument<fuse_read_in>().flags & O_DIRECT) != 0) {
+  if (read.is_direct) {
     ZENITH_ASSIGN_OR_RETURN(const bool is_stored,
                             context.client().TryStoreBlocks(read, call.loads()));
     if (!is_stored) return call.DelayNextAttempt(vfs_tuning::kCacheWriteRetryDelay);
@@ -208,6 +208,7 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
     read.offset = std::min<uint64_t>(argument.offset, file->size);
     read.length = std::min<uint64_t>(argument.size, file->size - read.offset);
     read.is_executed = (argument.flags & kExecOpenFlag) != 0;
+    read.is_direct = (argument.flags & O_DIRECT) != 0;
     if (!IsReservedPath(node.path)) return ReadPublishedFile(context, request, node, call, read);
     ReadReservedFile(context, request, read);
     return OkStatus();

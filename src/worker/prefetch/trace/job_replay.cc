@@ -2,6 +2,7 @@
 
 #include "trace/step_resolver.h"
 #include "worker/prefetch/prefetch_activity.h"
+#include "worker/prefetch/trace/chunk_resolver.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
@@ -10,26 +11,14 @@ namespace {
 // A process that has looked up this many traced files without reading one has their pages cached.
 constexpr size_t kMinTracedLookupCount = 8;
 
-PrefetchStep MakePrefetchStep(ResolvedStep resolved, bool has_content) {
-  ProfileStep& step = resolved.step;
-  PrefetchStep::Kind kind = PrefetchStep::Kind::kLookup;
-  if (step.kind == StepKind::kRead && has_content) kind = PrefetchStep::Kind::kRange;
-  if (step.kind == StepKind::kListing) kind = PrefetchStep::Kind::kListing;
-  return {kind, std::move(step.path), std::move(resolved.entry), step.offset, step.length};
-}
-
-// True if one trace reads the whole file of `unit`, judging by the file's first units.
-bool IsFileReadWhole(const TraceModel& model, uint32_t unit) {
-  constexpr uint32_t kMaxComparedUnits = 64;
-  const uint32_t path_index = model.units()[unit].path_index;
-  const auto [index, end_index] = model.FindPathUnits(path_index);
-  if (model.GetCostBytes(index, end_index) < model.paths()[path_index].file_size) return false;
-  TraceMask traces = model.GetReaders(path_index);
-  for (const TraceUnit& item :
-       std::span(model.units()).subspan(index, std::min(end_index - index, kMaxComparedUnits))) {
-    if (item.kind == StepKind::kRead) traces &= item.traces;
+void AppendSteps(const ReleaseTraces& traces, std::span<const uint32_t> units, Profile& steps) {
+  for (const uint32_t unit : units) {
+    ProfileStep step = traces.model.GetStep(unit);
+    if (auto path = JoinStepPath(traces.release, step.path)) {
+      step.path = *std::move(path);
+      steps.push_back(std::move(step));
+    }
   }
-  return traces != 0;
 }
 
 }  // namespace
@@ -84,11 +73,28 @@ bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   if (active_releases_.empty()) return is_traced;
   context_.executor().Resume();
   Refill();
-  if (!is_traced || !predicts_content_) return is_traced;
-  if (context_.executor().site().IsCold()) RequestDistantUnits(*release);
-  if (release->replay.GetDistantMissCount() >= kDistantMissesBeforeCatalogs)
-    FetchCatalogs(*release);
-  return true;
+  if (is_traced && predicts_content_) RequestAhead(*release);
+  return is_traced;
+}
+
+void JobReplay::ObserveHiddenReads(const ReleaseTraces& traces, std::span<const HiddenAccess> reads,
+                                   Profile& inferred_steps) {
+  const auto release =
+      std::ranges::find(releases_, &traces, [](const Release& item) { return item.traces.get(); });
+  if (release == releases_.end()) return;
+  std::vector<uint32_t> units;
+  for (const HiddenAccess& read : reads) {
+    if (read.trace_unit != PrefetchStep::kNoTraceUnit)
+      release->replay.ObserveHiddenRead(read.trace_unit, units);
+  }
+  AppendSteps(traces, units, inferred_steps);
+  Refill();
+  RequestAhead(*release);
+}
+
+void JobReplay::RequestAhead(Release& release) {
+  if (context_.executor().site().IsCold()) RequestDistantUnits(release);
+  if (release.replay.GetDistantMissCount() >= kDistantMissesBeforeCatalogs) FetchCatalogs(release);
 }
 
 void JobReplay::FetchCatalogs(Release& release) {
@@ -119,11 +125,7 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
   for (uint32_t unit = begin; unit < end; ++unit)
     is_miss |= release.replay.ObserveUnit(unit, inferred_units);
   if (is_miss) budget_->RecordMiss({.content_bytes = step.length});
-  for (const uint32_t unit : inferred_units) {
-    if (auto path = JoinStepPath(traces.release, traces.model.GetPath(unit))) {
-      inferred_steps.emplace_back(traces.model.GetStep(unit)).path = *std::move(path);
-    }
-  }
+  AppendSteps(traces, inferred_units, inferred_steps);
   if (is_file && (predicts_content_ || traced_lookup_count_ >= kMinTracedLookupCount)) {
     if (!std::exchange(release.is_started, true)) replay_count.Increment();
     active_releases_.remove(&release);
@@ -140,7 +142,7 @@ void JobReplay::RequestDistantUnits(Release& release) {
     context_.executor().Submit(distant_stream_, std::move(batch));
   }
   if (std::vector<uint32_t> units = release.replay.TakeDistantUnits(); !units.empty())
-    SubmitChunks(release.traces, distant_stream_, {{std::move(units)}});
+    SubmitChunks(release, distant_stream_, {{std::move(units)}});
 }
 
 void JobReplay::Refill() {
@@ -150,11 +152,13 @@ void JobReplay::Refill() {
 }
 
 void JobReplay::RefillQueue(const Queue& queue, Release& release) {
-  // An urgent stream queues two chunks only, so that the predictions for a later miss do not wait.
-  // The others are bounded because queued steps keep their catalogs in memory.
+  release.replay.SetDense(pattern_->is_dense);
+  if (release.replay.IsUnordered()) pattern_->is_unordered = true;
+  // An urgent stream queues few chunks, so that the predictions for a later miss do not wait. A
+  // dense job stays longer in a package. Queued steps also keep their catalogs in memory.
   const uint64_t max_queued_bytes =
       queue.stream->is_urgent
-          ? 2 * kMaxNearbyChunkBytes
+          ? (release.replay.IsNewDenseJob() ? 8 : 2) * kMaxNearbyChunkBytes
           : std::min(kMaxQueuedReplayBytes, context_.executor().max_lookahead_bytes() / 4);
   const uint64_t reserved_bytes = release.replay.GetReservedBytes(queue.kind, *budget_);
   std::vector<Chunk> chunks;
@@ -176,25 +180,23 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
            on_room();
          }});
   }
-  if (!chunks.empty()) SubmitChunks(release.traces, queue.stream, std::move(chunks));
+  if (!chunks.empty()) SubmitChunks(release, queue.stream, std::move(chunks));
 }
 
-void JobReplay::SubmitChunks(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
+void JobReplay::SubmitChunks(const Release& release, const PrefetchStreamPtr& stream,
                              std::vector<Chunk> chunks) const {
-  const auto submit_resolved_units = [&executor = context_.executor(), tree = tree_, traces, stream,
-                                      has_content = predicts_content_,
-                                      activity = PrefetchActivity()](const TreeReader& reader,
-                                                                     Chunk& chunk) {
-    StepResolver resolver(tree.revision.root, traces->release);
-    PrefetchBatch batch{.tree = tree};
-    std::erase_if(chunk.units, [&](uint32_t unit) {
-      auto resolved = resolver.Resolve(reader, traces->model.GetStep(unit));
-      if (!resolved.ok()) return !IsPending(resolved.status());
-      if (!*resolved) return true;
-      batch.steps.push_back(MakePrefetchStep(**std::move(resolved), has_content));
-      batch.steps.back().is_file_read_whole = IsFileReadWhole(traces->model, unit);
-      return true;
-    });
+  const ChunkOptions options{tree_.revision.root, release.traces, predicts_content_,
+                             release.replay.IsNewDenseJob() ? pattern_ : nullptr};
+  PrefetchBatch batch_template{.tree = tree_,
+                               .is_unordered = release.replay.IsUnordered() && pattern_->is_dense};
+  if (on_hidden_accesses_)
+    batch_template.on_hidden_accesses =
+        std::bind_front(on_hidden_accesses_, std::weak_ptr(release.traces));
+  const auto submit_resolved_units = [&executor = context_.executor(), options, batch_template,
+                                      stream, activity = PrefetchActivity()](
+                                         const TreeReader& reader, Chunk& chunk) {
+    PrefetchBatch batch = batch_template;
+    batch.steps = ResolveChunk(reader, options, chunk.units);
     const bool is_last = chunk.units.empty();
     if (is_last) batch.on_started = std::exchange(chunk.on_started, nullptr);
     if (is_last || !batch.steps.empty()) executor.Submit(stream, std::move(batch));

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "worker/prefetch/prefetch_context.h"
+#include "worker/prefetch/subtree/read_pattern.h"
 #include "worker/prefetch/trace/release_traces.h"
 #include "worker/prefetch/trace/trace_replay.h"
 #include "worker/prefetch/tuning.h"
@@ -19,6 +20,13 @@ class JobReplay {
 
   // `on_room` runs on the executor's thread when a batch has started, and should call Refill.
   void SetRoomCallback(std::function<void()> on_room) { on_room_ = std::move(on_room); }
+  // `callback` is PrefetchBatch::on_hidden_accesses, and should call ObserveHiddenReads.
+  using HiddenReadCallback =
+      std::function<void(const std::weak_ptr<const ReleaseTraces>&, const PrefetchDirectory&,
+                         std::span<const HiddenAccess>)>;
+  void SetHiddenReadCallback(HiddenReadCallback callback) {
+    on_hidden_accesses_ = std::move(callback);
+  }
   // A path belongs to published profiles that know it, or else to the first traces that do.
   void AddTraces(const ReleaseTracesPtr& traces);
   // Until this call only names are predicted, so that `stat` and `find` fetch no pack. A job whose
@@ -28,6 +36,9 @@ class JobReplay {
   // Returns true if a trace holds `step`. Appends to `inferred_steps` those that were hidden by
   // prefetching and that the job has probably taken.
   bool ObserveStep(const ProfileStep& step, Profile& inferred_steps);
+  // Like ObserveStep, for the reads of preloaded units of `traces`.
+  void ObserveHiddenReads(const ReleaseTraces& traces, std::span<const HiddenAccess> reads,
+                          Profile& inferred_steps);
   // The job fetches blocks of this cost on demand.
   void RecordFetch(uint64_t cost_bytes) { budget_->RecordMiss({cost_bytes}); }
   // Submits predictions until the streams' queues are full.
@@ -36,6 +47,10 @@ class JobReplay {
   bool IsTraced(std::string_view path) { return FindRelease(path) != nullptr; }
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
+
+  // The job's other predictors share these.
+  const std::shared_ptr<WasteBudget>& budget() const { return budget_; }
+  const std::shared_ptr<ReadPattern>& pattern() const { return pattern_; }
 
  private:
   struct Release {
@@ -59,22 +74,26 @@ class JobReplay {
 
   Release* FindRelease(std::string_view path);
   bool ObserveTracedStep(Release& release, const ProfileStep& step, Profile& inferred_steps);
+  // Requests what is needed further ahead than the streams predict.
+  void RequestAhead(Release& release);
   void RequestDistantUnits(Release& release);
   void FetchCatalogs(Release& release);
   void RefillQueue(const Queue& queue, Release& release);
   // Resolves the paths of `chunks` on the pool, and submits each unit as soon as its catalogs are
   // loaded. One task takes the chunks in order, so that later ones do not spend the budget first.
-  void SubmitChunks(const ReleaseTracesPtr& traces, const PrefetchStreamPtr& stream,
+  void SubmitChunks(const Release& release, const PrefetchStreamPtr& stream,
                     std::vector<Chunk> chunks) const;
 
   const PrefetchContext& context_;
   const MountedTree tree_;
   const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
+  const std::shared_ptr<ReadPattern> pattern_ = std::make_shared<ReadPattern>();
   const std::array<Queue, 2> queues_;
   const PrefetchStreamPtr distant_stream_ = MakeStream({PrefetchTarget::kSite});
   const PrefetchStreamPtr catalog_stream_ =
       MakeStream({PrefetchTarget::kWorker, budget_, kNearbyLimits});
   std::function<void()> on_room_;
+  HiddenReadCallback on_hidden_accesses_;
   std::list<Release> releases_;
   std::list<Release*> active_releases_;  // Those that may have predictions, last observed first.
   size_t traced_lookup_count_ = 0;

@@ -74,6 +74,17 @@ bool TraceReplay::ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_uni
   return true;
 }
 
+void TraceReplay::ObserveHiddenRead(uint32_t unit, std::vector<uint32_t>& inferred_units) {
+  // The ranking gets one file per chunk, because reports keep no order within a chunk.
+  if (const UnitState state = states_[unit];
+      state.chunk_number != 0 && !chunks_[state.chunk_kind][state.chunk_number - 1].is_read) {
+    ObserveFile(model_.units()[unit].path_index);
+    InferChunks(unit, inferred_units);
+  }
+  if (!states_[unit].is_inferred) inferred_units.push_back(unit);
+  states_[unit].is_inferred = true;
+}
+
 void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units) {
   const UnitState state = states_[read_unit];
   std::vector<Chunk>& chunks = chunks_[state.chunk_kind];
@@ -107,7 +118,9 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   for (Chunk& chunk : std::span(chunks).subspan(first_index, last_index + 1 - first_index)) {
     for (const uint32_t unit : std::exchange(chunk.units, {})) {
       progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
-      if (is_probable(model_.units()[unit].traces)) inferred_units.push_back(unit);
+      if (states_[unit].is_inferred || !is_probable(model_.units()[unit].traces)) continue;
+      states_[unit].is_inferred = true;
+      inferred_units.push_back(unit);
     }
   }
 }
@@ -187,8 +200,11 @@ TraceReplay::Cursor TraceReplay::FindGroup(uint32_t unit, uint64_t max_bytes) co
 bool TraceReplay::IsSelected(const Cursor& cursor, uint32_t unit) const {
   if (IsTaken(unit)) return false;
   const TraceUnit& item = model_.units()[unit];
-  if (item.kind != StepKind::kRead)
-    return cursor.trace >= 0 || (item.traces & cursor.name_traces) != 0;
+  if (item.kind != StepKind::kRead) {
+    const bool takes_all_names = cursor.name_traces != 0 && IsNewDenseJob();
+    return cursor.trace >= 0 ||
+           (item.traces & (takes_all_names ? ranking_.eligible_traces() : cursor.name_traces)) != 0;
+  }
   return cursor.traces != 0 ? (item.traces & cursor.traces) != 0
                             : ranking_.selection().Holds(model_, unit);
 }

@@ -32,8 +32,17 @@ class TraceReplay {
   // predicted units is invisible, so a read of one stands for its chunk, whose units are appended
   // to `inferred_units`.
   bool ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
+  // Like both, for a read of a predicted `unit` that the kernel has only reported. `unit` itself is
+  // appended too, unless it was before.
+  void ObserveHiddenRead(uint32_t unit, std::vector<uint32_t>& inferred_units);
+
+  // See ReadPattern::is_dense.
+  void SetDense(bool is_dense) { is_dense_ = is_dense; }
+  // True for a dense job that no trace describes. It probably uses what any similar trace does.
+  bool IsNewDenseJob() const { return is_dense_ && ranking_.selection().agreeing_traces == 0; }
 
   // See TraceRanking.
+  bool IsUnordered() const { return ranking_.IsUnordered(); }
   uint32_t GetDistantMissCount() const { return ranking_.GetDistantMissCount(); }
   // Returns the available bytes of `budget` that predictions of `kind` must leave unspent.
   uint64_t GetReservedBytes(Kind kind, const WasteBudget& budget) const;
@@ -47,9 +56,10 @@ class TraceReplay {
 
  private:
   struct UnitState {
-    uint32_t chunk_number : 28 = 0;  // One more than its index in chunks_[chunk_kind], or 0.
+    uint32_t chunk_number : 27 = 0;  // One more than its index in chunks_[chunk_kind], or 0.
     uint32_t chunk_kind : 1 = 0;
     uint32_t is_observed : 1 = 0;
+    uint32_t is_inferred : 1 = 0;
     uint32_t is_distant : 1 = 0;
   };
   struct Chunk {
@@ -97,6 +107,7 @@ class TraceReplay {
   std::vector<bool> observed_files_;  // By path.
   Cursor ordered_cursor_;
   bool was_unordered_ = false;
+  bool is_dense_ = false;
   // Limits the content that only a new leader predicts, because a single file can change the
   // leader.
   struct SlowStart {

@@ -1,0 +1,23 @@
+// Turns units of traces into prefetch steps.
+#pragma once
+
+#include "catalog/tree_reader.h"
+#include "worker/prefetch/subtree/read_pattern.h"
+#include "worker/prefetch/trace/release_traces.h"
+
+namespace zenith {
+
+struct ChunkOptions {
+  ObjectRef root;
+  ReleaseTracesPtr traces;
+  bool has_content = false;  // Otherwise a read becomes a lookup.
+  // If set, a directory that the units mostly cover also gets its other files.
+  std::shared_ptr<const ReadPattern> dense_pattern;
+};
+
+// Returns the steps of `units`, grouped by directory. Removes all units but those whose catalogs
+// `reader` is still loading.
+std::vector<PrefetchStep> ResolveChunk(const TreeReader& reader, const ChunkOptions& options,
+                                       std::vector<uint32_t>& units);
+
+}  // namespace zenith

@@ -1,0 +1,129 @@
+#include "worker/preload/access_watcher.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+
+#include <cstring>
+
+#include "base/logging.h"
+#include "worker/prefetch/prefetch_activity.h"
+
+namespace zenith {
+namespace {
+
+// Events accumulate for this long, so that a job's read seldom has to wake the watcher.
+constexpr std::chrono::milliseconds kBatchInterval{2};
+constexpr std::chrono::milliseconds kIdleTimeout{15'000};
+constexpr std::chrono::seconds kRetryInterval{10};
+
+size_t ComputeItemKey(int watch_id, std::string_view name) { return absl::HashOf(watch_id, name); }
+
+}  // namespace
+
+AccessWatcher::AccessWatcher(const InodeTable& table)
+    : table_(table),
+      stop_event_(eventfd(0, EFD_CLOEXEC)),
+      thread_(&AccessWatcher::RunWatcher, this) {}
+
+AccessWatcher::~AccessWatcher() {
+  if (const MutexLock lock(mutex_); !std::exchange(is_stopping_, true)) state_changed_.notify_one();
+  eventfd_write(stop_event_.get(), 1);
+  thread_.join();
+}
+
+AccessWatcher::Instance AccessWatcher::GetInstance() {
+  const MutexLock lock(mutex_);
+  const MonotonicTime now = GetMonotonicTime();
+  if (now < retry_time_) return nullptr;
+  last_use_time_ = now;
+  if (instance_ != nullptr) return instance_;
+  if (FileDescriptor descriptor(inotify_init1(IN_CLOEXEC | IN_NONBLOCK)); descriptor.is_valid()) {
+    instance_ = std::make_shared<const FileDescriptor>(std::move(descriptor));
+    state_changed_.notify_one();
+  } else if (std::exchange(retry_time_, now + kRetryInterval) == MonotonicTime()) {
+    LogInfo("preloading is slower: {}",
+            ErrnoError(errno, "inotify_init1; see fs.inotify.max_user_instances"));
+  }
+  return instance_;
+}
+
+void AccessWatcher::AddItems(const Instance& instance, int watch_id, Directory directory,
+                             std::span<const WatchRequest::Item> items) {
+  const auto shared_directory = std::make_shared<const Directory>(std::move(directory));
+  MutexLock lock(mutex_);
+  // EBADF stands for a directory that could not be opened, and EACCES for a private one.
+  if (watch_id < 0 && watch_id != -EBADF && watch_id != -EACCES &&
+      std::exchange(retry_time_, GetMonotonicTime() + kRetryInterval) == MonotonicTime()) {
+    LogInfo("preloading is slower: {}",
+            ErrnoError(-watch_id, "inotify_add_watch; see fs.inotify.max_user_watches"));
+  }
+  if (watch_id < 0 || instance != instance_) return;
+  for (const auto& [step, proven_blocks] : items) {
+    items_.InsertOrAssign(
+        ComputeItemKey(watch_id, step->GetName()),
+        {shared_directory, proven_blocks, step->entry ? step->entry->size : 0, step->trace_unit});
+  }
+  watch_ids_.insert(watch_id);
+  if (watch_ids_.size() <= GetShareBytes(kWatchMemory) / kBytesPerWatch) return;
+  const int oldest_id = watch_ids_.extract(watch_ids_.begin()).value();
+  lock.unlock();
+  inotify_rm_watch(instance->get(), oldest_id);
+}
+
+AccessWatcher::Instance AccessWatcher::WaitForInstance() {
+  MutexLock lock(mutex_);
+  state_changed_.wait(lock, [this] {
+    mutex_.AssumeHeld();
+    return is_stopping_ || instance_ != nullptr;
+  });
+  return is_stopping_ ? nullptr : instance_;
+}
+
+void AccessWatcher::RunWatcher() {
+  pthread_setname_np(pthread_self(), "access-watcher");
+  std::string buffer(64 * kKiB, '\0');
+  while (const Instance instance = WaitForInstance()) {
+    std::array<pollfd, 2> events = {{{instance->get(), POLLIN}, {stop_event_.get(), POLLIN}}};
+    poll(events.data(), events.size(), kIdleTimeout.count());
+    const PrefetchActivity activity;
+    const size_t size = std::max<ssize_t>(read(instance->get(), buffer.data(), buffer.size()), 0);
+    for (const auto& [watched, accesses, proven_blocks] : MatchEvents({buffer.data(), size})) {
+      // After a switch, a name in the live tree may stand for another file.
+      if (!watched->tree.is_live || watched->tree.revision == table_.GetLiveRevision())
+        (*watched->on_accesses)(*watched->directory, accesses, proven_blocks);
+    }
+    if (size < buffer.size() / 2) std::this_thread::sleep_for(kBatchInterval);
+    const MutexLock lock(mutex_);
+    if (GetMonotonicTime() - last_use_time_ < kIdleTimeout) continue;
+    instance_ = nullptr;
+    watch_ids_.clear();
+    items_.Clear();
+  }
+}
+
+std::vector<AccessWatcher::Notification> AccessWatcher::MatchEvents(std::string_view events) {
+  std::vector<Notification> notifications;
+  const MutexLock lock(mutex_);
+  for (inotify_event event{}; !events.empty(); events.remove_prefix(sizeof(event) + event.len)) {
+    std::memcpy(&event, events.data(), sizeof(event));
+    const std::string_view name = event.len > 0 ? events.data() + sizeof(event) : "";
+    const bool is_read = (event.mask & IN_ACCESS) != 0;
+    const size_t key = ComputeItemKey(event.wd, name);
+    Item* item = is_read || !name.empty() ? items_.Find(key) : nullptr;
+    if (item == nullptr) continue;
+    if (notifications.empty() || notifications.back().directory != item->directory)
+      notifications.push_back({item->directory});
+    Notification& notification = notifications.back();
+    if (!std::exchange(item->is_reported, true))
+      notification.accesses.push_back({name, item->file_size, item->trace_unit});
+    if (!is_read) continue;
+    std::ranges::copy(item->proven_blocks, std::back_inserter(notification.proven_blocks));
+    items_.Erase(key);
+  }
+  if (!notifications.empty()) last_use_time_ = GetMonotonicTime();
+  return notifications;
+}
+
+}  // namespace zenith

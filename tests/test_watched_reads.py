@@ -1,0 +1,152 @@
+"""Jobs whose reads of preloaded files inotify reports. No test measures a time."""
+
+import mmap
+import os
+import random
+
+import pytest
+
+from harness import wait_until
+from harness.traces import list_trace_paths, wait_for_release
+from test_replay_counts import (  # noqa: F401
+    BLOCK_BYTES,
+    INITIAL_WASTE_BYTES,
+    KERNEL_READS,
+    KIB,
+    LAN_BYTES,
+    MIB,
+    PRELOADED_BYTES,
+    check_files,
+    format_reads,
+    generate_content,
+    list_page_residency,
+    measure_needed_bytes,
+    publish_with_profile,
+    pytestmark,
+    read_page,
+    start_warm_proxy,
+    wait_for_final_value,
+    wait_for_idle_replay,
+)
+
+PACKAGE_FILE_COUNT = 64
+
+
+def generate_packages(package_count, file_bytes):
+    """Returns the incompressible files of each package."""
+    return [{(name := f"lib/package{package:03}/part{index % 4}/module{index}"):
+             generate_content(name, file_bytes) for index in range(PACKAGE_FILE_COUNT)}
+            for package in range(package_count)]
+
+
+def merge_packages(packages):
+    return {name: content for package in packages for name, content in package.items()}
+
+
+def publish_without_history(cluster, packages):
+    contents = {"bin/job": b"job", **merge_packages(packages)}
+    cluster.start_origin()
+    cluster.publish(contents, "/app/v2")
+    start_warm_proxy(cluster)
+    return contents
+
+
+def read_package(mount, contents, names):
+    """Reads the first of `names`, and the others once the mount has reacted to that."""
+    check_files(mount, contents, names[:1])
+    wait_for_idle_replay(mount)
+    check_files(mount, contents, names[1:])
+
+
+def test_small_files_prove_their_use_without_requests(cluster):
+    packages = generate_packages(110, 16 * KIB)
+    contents = merge_packages(packages)
+    files = publish_with_profile(cluster, contents, format_reads(contents, contents))
+    mount = cluster.start_mount("--no-trace-reports")
+    check_files(mount, files, ["bin/job", next(iter(contents))])
+    for index in range(0, len(packages), 10):
+        # The replay must get over 10 packages ahead, although the job sends no request.
+        min_bytes = min(index + 20, len(packages) - 1) * MIB
+        wait_until(lambda: mount.get_metric(PRELOADED_BYTES) >= min_bytes, "the replay")
+        wait_for_idle_replay(mount)
+        check_files(mount, files, merge_packages(packages[index:index + 10]))
+    # Checkpoints alone would need over 300.
+    assert mount.get_metric(KERNEL_READS) < 30
+
+
+@pytest.mark.parametrize("file_bytes, reads_page", [(BLOCK_BYTES // 4, False), (MIB, True)],
+                         ids=["opens of small files", "first pages of large files"])
+def test_an_access_proves_no_block_that_it_may_not_need(cluster, file_bytes, reads_page):
+    contents = {f"lib/{index // 50:03}/{index:04}": generate_content(index, file_bytes)
+                for index in range(120 * MIB // file_bytes)}
+    publish_with_profile(cluster, contents, format_reads(contents, contents))
+    mount = cluster.start_mount("--no-trace-reports")
+    used_pages = [("bin/job", 0), ("lib/000/0000", 0)]
+    for name, offset in used_pages:
+        read_page(mount, name, offset)
+    wait_until(lambda: mount.get_metric(LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
+    for index, name in enumerate(contents):
+        if index % (len(contents) // 12) == 0:
+            wait_for_idle_replay(mount)
+        os.close(os.open(mount.path / "app/v2" / name, os.O_RDONLY))
+        if reads_page and list_page_residency(mount.path / "app/v2" / name)[0]:
+            read_page(mount, name, 0)
+            used_pages.append((name, 0))
+    assert wait_for_final_value(mount, LAN_BYTES) <= (
+        2 * measure_needed_bytes(cluster, used_pages) + INITIAL_WASTE_BYTES)
+
+
+@pytest.mark.sanitizers
+def test_a_dense_job_gets_whole_packages_and_reports_only_what_it_uses(cluster):
+    packages = generate_packages(60, 2 * KIB)
+    contents = publish_without_history(cluster, packages)
+    mount = cluster.start_mount()
+    check_files(mount, contents, ["bin/job"])
+    generator = random.Random(1)
+    used_names = {"bin/job"}
+    early_read_count = 0
+    for index, package in enumerate(generator.sample(packages, 24)):
+        if index == 4:
+            early_read_count = mount.get_metric(KERNEL_READS)
+        mapped_name, *names = generator.sample(sorted(package), 56)
+        read_package(mount, contents, names)
+        with open(mount.path / "app/v2" / mapped_name, "rb") as file, \
+                mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
+            assert mapping[:] == contents[mapped_name]
+        listed_name = os.path.dirname(mapped_name)
+        assert len(os.listdir(mount.path / "app/v2" / listed_name)) == PACKAGE_FILE_COUNT / 4
+        used_names.update([*names, mapped_name, listed_name])
+    # The last 20 packages have over 1,100 used files.
+    assert mount.get_metric(KERNEL_READS) - early_read_count <= 3 * 20
+
+    def has_exact_trace(_):
+        paths = {path.rstrip("/") for path in list_trace_paths(cluster, "/app/v2")}
+        assert not paths & (contents.keys() - used_names)
+        # A job sends no further report for its last few steps.
+        return len(used_names - paths) <= len(used_names) / 16
+
+    wait_for_release(cluster, "/app/v2", has_exact_trace)
+
+
+def test_a_job_that_stops_reading_densely_wastes_a_bounded_amount(cluster):
+    packages = generate_packages(40, 64 * KIB)
+    contents = publish_without_history(cluster, packages)
+    mount = cluster.start_mount("--no-trace-reports")
+    pages = [("bin/job", 0)]
+    check_files(mount, contents, ["bin/job"])
+    for index, package in enumerate(packages):
+        names = list(package) if index < 6 else list(package)[:1]
+        read_package(mount, contents, names)
+        pages += [(name, offset) for name in names for offset in (0, 60 * KIB)]
+    assert mount.get_metric(PRELOADED_BYTES) > 16 * MIB
+    assert wait_for_final_value(mount, LAN_BYTES) <= (
+        2 * measure_needed_bytes(cluster, pages) + INITIAL_WASTE_BYTES)
+
+
+def test_a_sparse_job_gets_no_whole_packages(cluster):
+    packages = generate_packages(20, 2 * KIB)
+    contents = publish_without_history(cluster, packages)
+    mount = cluster.start_mount("--no-trace-reports")
+    for package in packages:
+        read_package(mount, contents, list(package)[:PACKAGE_FILE_COUNT // 3])
+    assert wait_for_final_value(mount, PRELOADED_BYTES) == 0
