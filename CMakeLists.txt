@@ -38,7 +38,8 @@ zenith_add_library(catalog LAYERS store http)
 zenith_add_library(fetch LAYERS store http)
 zenith_add_library(trace LAYERS catalog)
 zenith_add_library(publish LAYERS trace fetch PUBLIC LibArchive::LibArchive PkgConfig::sqlite3 ZLIB::ZLIB)
-zenith_add_library(replica LAYERS trace fetch)
+zenith_add_library(replication LAYERS format)
+zenith_add_library(replica LAYERS trace fetch replication)
 zenith_add_library(proxy LAYERS trace fetch)
 zenith_add_library(worker LAYERS trace fetch pin PUBLIC PkgConfig::fuse3
   PARTS privilege client_options content revision prefetch read_health client_status client
@@ -58,6 +59,9 @@ target_include_directories(zenith SYSTEM PRIVATE
 if(ZENITH_BUILD_TESTS)
   set_source_files_properties(src/base/testing/golden.cc PROPERTIES
     COMPILE_DEFINITIONS ZENITH_GOLDEN_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/golden")
+endif()
+if(ZENITH_BUILD_TESTS AND NOT ZENITH_SANITIZERS)
+  include(cmake/replication_mutants.cmake)
 endif()
 if(ZENITH_BUILD_TESTS AND EXISTS ${PROJECT_SOURCE_DIR}/bench/CMakeLists.txt)
   add_subdirectory(bench)

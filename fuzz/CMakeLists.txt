@@ -15,3 +15,4 @@ target_link_libraries(peer_protocol_fuzzer PRIVATE zenith_fetch)
 target_sources(broker_protocol_fuzzer PRIVATE
   ../src/worker/privilege/broker_file_service.cc ../src/worker/privilege/broker_protocol.cc)
 target_sources(acl_fuzzer PRIVATE ../src/publish/access_acl.cc ../src/publish/nfs4_acl.cc)
+target_link_libraries(replication_fuzzer PRIVATE zenith_replication)

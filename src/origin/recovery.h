@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "origin/confirmed_revision.h"
-#include "origin/replica_lists.h"
 #include "origin/replica_monitor.h"
 #include "replica/epoch_store.h"
 #include "replica/status_query.h"
 #include "replica/synchronizer.h"
+#include "replication/replica_lists.h"
 
 namespace zenith {
 

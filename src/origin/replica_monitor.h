@@ -14,9 +14,9 @@
 #include "base/mutex.h"
 #include "http/client.h"
 #include "origin/replica_authenticator.h"
-#include "replica/epoch.h"
 #include "replica/repository.h"
 #include "replica/status_query.h"
+#include "replication/epoch.h"
 
 namespace zenith {
 

@@ -4,8 +4,8 @@
 #include <array>
 #include <utility>
 
-#include "replica/json_decoding.h"
 #include "replica/signed_message.h"
+#include "replication/json_decoding.h"
 
 namespace zenith {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "replica/json_decoding.h"
 #include "replica/signed_message.h"
 #include "replica/verified_head.h"
+#include "replication/json_decoding.h"
 
 namespace zenith {
 namespace {

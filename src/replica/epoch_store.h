@@ -8,29 +8,14 @@
 
 #include "base/mutex.h"
 #include "base/signing.h"
-#include "replica/epoch_history.h"
-#include "replica/replica_names.h"
 #include "replica/repository.h"
+#include "replication/epoch_history.h"
+#include "replication/epoch_offer.h"
 
 namespace zenith {
 
 // An origin POSTs an EpochOffer here. The replica answers with its status, accepted or not.
 inline constexpr std::string_view kEpochUrlPath = "/epoch";
-
-// Far above any real revision number, and low enough for every JSON reader and for any addition.
-inline constexpr uint64_t kMaxEpochLimit = uint64_t{1} << 52;
-// Whoever steals a signing key cannot use up the revision numbers with a few requests.
-inline constexpr uint64_t kMaxLimitIncrease = uint64_t{1} << 24;
-
-struct EpochOffer {
-  Epoch epoch;
-  std::vector<std::string> replica_urls;  // The origin's --replica options.
-  std::string admitted_instance;          // The replica process that may vote from now on, if any.
-  std::optional<Hash> key_list;           // See EpochHistory. VerifyEpochOffer and Store set it.
-  // Names the repository of a replica without a manifest. VerifyEpochOffer sets it.
-  std::optional<RepositoryIdentity> repository;
-  ReplicaNames replica_names;  // Not part of the record.
-};
 
 // Includes the manifest and key list of `repository`, so that an empty replica can verify it, and
 // earlier lists back to a rotation of the root key, as far as they fit into a request.

@@ -4,10 +4,10 @@
 #include "base/testing/golden.h"
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
-#include "replica/node_status.h"
 #include "replica/signed_message.h"
 #include "replica/testing/test_publisher.h"
 #include "replica/verified_head.h"
+#include "replication/node_status.h"
 
 namespace zenith {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/logging.h"
 #include "replica/garbage_collector.h"
-#include "replica/node_status.h"
+#include "replication/node_status.h"
 
 namespace zenith {
 

@@ -6,7 +6,7 @@
 #include <climits>
 #include <filesystem>
 
-#include "replica/json_decoding.h"
+#include "replication/json_decoding.h"
 
 namespace zenith {
 

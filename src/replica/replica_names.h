@@ -7,11 +7,9 @@
 #include "absl/functional/function_ref.h"
 #include "base/mutex.h"
 #include "replica/repository.h"
+#include "replication/node_status.h"
 
 namespace zenith {
-
-// By URL, the name of the replica that confirms there.
-using ReplicaNames = std::map<std::string, std::string>;
 
 // Returns the name of a replica without --url: the host name and `port` with which it first
 // confirmed on `repository`. An empty or restored directory (`is_stale`) gets a new one. The

@@ -11,6 +11,7 @@
 #include "replica/directory_marker.h"
 #include "replica/garbage_collector.h"
 #include "replica/replica_collector.h"
+#include "replica/replica_names.h"
 #include "replica/repository_service.h"
 #include "replica/revocation_check.h"
 #include "replica/trace_mirror.h"

@@ -13,8 +13,8 @@
 #include "base/mutex.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
-#include "replica/repository_identity.h"
 #include "replica/retired_manifests.h"
+#include "replication/repository_head.h"
 #include "store/complete_set.h"
 #include "store/object_leases.h"
 #include "store/object_store.h"
@@ -24,14 +24,6 @@ namespace zenith {
 inline std::string GetManifestPath(const std::string& repository_directory) {
   return repository_directory + "/manifest";
 }
-
-// The manifest that a repository holds, with everything that it reaches.
-struct RepositoryHead {
-  std::string text;
-  Manifest manifest;
-  KeyList key_list;
-  RepositoryIdentity identity;
-};
 
 struct RepositoryCommitOptions {
   // Returns the verified bytes of an absent or corrupt object. Unset: such an object is an error.
@@ -134,10 +126,5 @@ class Repository {
   std::shared_ptr<const RepositoryHead> head_ ABSL_GUARDED_BY(head_mutex_);
   std::pair<std::shared_future<void>, MonotonicTime> startup_check_ ABSL_GUARDED_BY(head_mutex_);
 };
-
-// Whether `status` says that an object is absent or corrupt, as opposed to unreadable right now.
-inline bool IsAbsentOrCorrupt(const Status& status) {
-  return absl::IsNotFound(status) || absl::IsDataLoss(status);
-}
 
 }  // namespace zenith

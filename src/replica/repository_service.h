@@ -13,11 +13,11 @@
 #include "base/thread_pool.h"
 #include "http/protocol.h"
 #include "http/server.h"
-#include "replica/node_status.h"
 #include "replica/object_repairer.h"
 #include "replica/purge_sweeper.h"
 #include "replica/repository.h"
 #include "replica/timestamp_store.h"
+#include "replication/node_status.h"
 
 namespace zenith {
 

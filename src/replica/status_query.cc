@@ -45,16 +45,7 @@ StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response
 struct QueryProgress {
   void Record(const std::string& url, StatusOr<NodeStatus> status) {
     const MutexLock lock(mutex);
-    for (NodeResponse& other : query.responses) {
-      if (!status.ok() || other.status.instance != status->instance) continue;
-      other.other_urls.push_back(url);
-      status = FailedPreconditionError("another URL leads to the same process");
-    }
-    if (status.ok()) {
-      query.responses.push_back({url, *std::move(status)});
-    } else {
-      query.errors.push_back(fmt::format("{}: {}", url, status.status()));
-    }
+    query.AddResult(url, std::move(status));
     changed.notify_all();
   }
 
@@ -111,18 +102,6 @@ StatusQueryResult QueryNodes(
   lock.unlock();
   for (const auto& call : calls) call->Cancel();
   return result;
-}
-
-size_t CountEpochHolders(std::span<const NodeResponse> responses, const Epoch& epoch) {
-  return std::ranges::count_if(responses, [&](const NodeResponse& response) {
-    return response.status.epoch && response.status.epoch->id == epoch.id;
-  });
-}
-
-bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses) {
-  const size_t voter_count = std::ranges::count_if(
-      responses, [](const NodeResponse& response) { return response.status.is_voter; });
-  return OverlapsEveryConfirmation(replica_count, responses.size(), voter_count);
 }
 
 }  // namespace zenith

@@ -10,8 +10,8 @@
 
 #include "http/client.h"
 #include "http/protocol.h"
-#include "replica/node_status.h"
 #include "replica/status_signature.h"
+#include "replication/quorum.h"
 
 namespace zenith {
 
@@ -32,29 +32,11 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const StatusRequest& request,
                                      const std::stop_token& stop_token);
 
-struct NodeResponse {
-  std::string url;
-  NodeStatus status;
-  std::vector<std::string> other_urls;  // These lead to the same process.
-};
-
-struct StatusQueryResult {
-  // One per distinct process, even if several URLs lead to it.
-  std::vector<NodeResponse> responses;
-  std::vector<std::string> errors;  // One per URL that gave no response.
-};
-
 // Sends `request` to all `urls` at once, and waits for their statuses. Once
 // `is_sufficient` accepts the responses so far, the others get only a moment longer.
 StatusQueryResult QueryNodes(
     HttpClient& http, std::span<const std::string> urls, const StatusRequest& request,
     const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
     const std::stop_token& stop_token);
-
-// Returns how many of `responses` have a record of `epoch`, whatever its limit.
-size_t CountEpochHolders(std::span<const NodeResponse> responses, const Epoch& epoch);
-
-// Applies OverlapsEveryConfirmation to the responses of some of `replica_count` replicas.
-bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses);
 
 }  // namespace zenith

@@ -11,6 +11,7 @@
 #include "replica/epoch_store.h"
 #include "replica/tuning.h"
 #include "replica/verified_head.h"
+#include "replication/sync_order.h"
 
 namespace zenith {
 namespace {
@@ -40,17 +41,6 @@ class ByteBudget {
   std::condition_variable released_;
   uint64_t used_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
-
-std::vector<EpochHistory> ListHistories(std::span<const NodeResponse> responses) {
-  std::vector<EpochHistory> histories;
-  for (const NodeResponse& response : responses) {
-    const NodeStatus& status = response.status;
-    if (status.epoch && status.epoch_key_list) {
-      histories.push_back({*status.epoch, *status.epoch_key_list});
-    }
-  }
-  return histories;
-}
 
 StatusOr<bool> HasLostKeyList(const Manifest& manifest, Repository& repository,
                               std::span<const EpochHistory> peer_histories) {
@@ -288,37 +278,10 @@ StatusQueryResult Synchronizer::QueryOwnNodes(
 }
 
 void Synchronizer::SyncToResponses(StatusQueryResult& query) {
-  std::vector<NodeResponse> responses = std::exchange(query.responses, {});
-  std::ranges::sort(responses, std::greater(),
-                    [](const NodeResponse& response) { return response.status.revision; });
-  std::vector<std::string> urls;
-  for (const NodeResponse& response : responses) urls.push_back(response.url);
-  const std::vector<EpochHistory> histories = ListHistories(responses);
-  std::optional<Manifest> failed_manifest;  // The newest.
-  const auto sync = [&](size_t index) -> Status {
-    const std::string& text = responses[index].status.manifest;
-    if (text.empty()) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
-    // Under a lost key list, this node might refuse `failed_manifest` in every later attempt.
-    if (failed_manifest && manifest.revision < failed_manifest->revision &&
-        manifest.key_list != failed_manifest->key_list &&
-        manifest.key_list_number >= failed_manifest->key_list_number &&
-        IsSuperseded(histories, manifest.revision, manifest.key_list.hash)) {
-      return UnavailableError("revision {} has a lost key change, and waits for revision {}",
-                              manifest.revision, failed_manifest->revision);
-    }
-    Status status = SyncTo(text, urls, index, histories);
-    if (!status.ok() && !failed_manifest) failed_manifest = manifest;
-    return status;
-  };
-  for (size_t index = 0; index < responses.size(); ++index) {
-    const Status status = sync(index);
-    if (status.ok()) {
-      query.responses.push_back(std::move(responses[index]));
-    } else {
-      query.errors.push_back(fmt::format("{}: {}", urls[index], status));
-    }
-  }
+  SyncNewestFirst(query, [this](const NodeStatus& status, const ReplicaUrls& urls, size_t index,
+                                std::span<const EpochHistory> histories) {
+    return SyncTo(status.manifest, urls, index, histories);
+  });
 }
 
 Status Synchronizer::CompleteHead(const std::vector<std::string>& source_urls) {

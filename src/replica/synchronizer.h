@@ -11,9 +11,9 @@
 #include "base/mutex.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
-#include "replica/epoch_history.h"
 #include "replica/repository.h"
 #include "replica/status_query.h"
+#include "replication/epoch_history.h"
 
 namespace zenith {
 

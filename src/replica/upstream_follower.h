@@ -14,10 +14,10 @@
 #include "base/log_throttle.h"
 #include "base/mutex.h"
 #include "http/client.h"
-#include "replica/node_status.h"
 #include "replica/synchronizer.h"
 #include "replica/timestamp_store.h"
 #include "replica/upstream_list.h"
+#include "replication/node_status.h"
 
 namespace zenith {
 

@@ -1,7 +1,7 @@
 #include "origin/purge/purge_messages.h"
 
 #include "format/wire_fields.h"
-#include "replica/json_decoding.h"
+#include "replication/json_decoding.h"
 
 namespace zenith {
 

@@ -1,6 +1,6 @@
 // Explores every interleaving of the replication protocol within small bounds, on the production
-// rules of replica/epoch.h, and shows that removing any one rule breaks a property.
-#include "replica/testing/protocol_model.h"
+// rules of epoch.h, and shows that removing any one rule breaks a property.
+#include "replication/testing/protocol_model.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "origin/replica_lists.h"
+#include "replication/replica_lists.h"
 
 #include <fmt/format.h>
 

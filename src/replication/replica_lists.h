@@ -6,12 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "replica/epoch_store.h"
-#include "replica/status_query.h"
+#include "replication/epoch_offer.h"
+#include "replication/quorum.h"
 
 namespace zenith {
 
-using ReplicaUrls = std::vector<std::string>;
 // Decides on the `responses` of some members of one list of `replica_count` replicas.
 using QuorumRule =
     std::function<bool(size_t replica_count, std::span<const NodeResponse> responses)>;
@@ -48,7 +47,7 @@ class ReplicaLists {
   const ReplicaUrls& configured() const { return configured_; }
 
  private:
-  const ReplicaUrls configured_;
+  ReplicaUrls configured_;
   std::vector<EpochOffer> records_;  // Those that no established epoch supersedes, by limit.
   uint64_t min_limit_ = 0;
 };

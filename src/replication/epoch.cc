@@ -1,4 +1,4 @@
-#include "replica/epoch.h"
+#include "replication/epoch.h"
 
 #include <algorithm>
 #include <tuple>

@@ -1,9 +1,9 @@
-#include "replica/node_status.h"
+#include "replication/node_status.h"
 
 #include "base/version.h"
 #include "format/manifest.h"
-#include "replica/epoch_store.h"
-#include "replica/json_decoding.h"
+#include "replication/epoch_offer.h"
+#include "replication/json_decoding.h"
 
 namespace zenith {
 namespace {
@@ -46,6 +46,7 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   if (!status.manifest.empty()) {
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(status.manifest));
     status.revision = manifest.revision;
+    status.decoded_manifest = manifest;
     if (!status.repository) status.repository = RepositoryIdentity{manifest.repository_name};
   }
   return status;

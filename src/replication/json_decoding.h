@@ -1,4 +1,4 @@
-// Reading untrusted JSON into structs. Internal to the replica library.
+// Reading untrusted JSON into structs.
 #pragma once
 
 #include <cstdint>
@@ -8,8 +8,8 @@
 #include "base/bounded_json.h"
 #include "base/hash.h"
 #include "base/status.h"
-#include "replica/epoch.h"
-#include "replica/repository_identity.h"
+#include "replication/epoch.h"
+#include "replication/repository_identity.h"
 
 namespace zenith {
 

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/hash.h"
-#include "replica/epoch.h"
+#include "replication/epoch.h"
 
 namespace zenith {
 

@@ -1,4 +1,4 @@
-#include "replica/testing/protocol_model.h"
+#include "replication/testing/protocol_model.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -12,7 +12,7 @@
 #include <type_traits>
 
 #include "base/status.h"
-#include "replica/epoch_history.h"
+#include "replication/epoch_history.h"
 
 namespace zenith {
 namespace {

@@ -9,13 +9,18 @@
 
 #include "base/hash.h"
 #include "base/status.h"
-#include "replica/epoch.h"
-#include "replica/repository_identity.h"
+#include "format/manifest.h"
+#include "replication/epoch.h"
+#include "replication/repository_identity.h"
 
 namespace zenith {
 
 inline constexpr std::string_view kOriginRole = "origin";
 inline constexpr std::string_view kReplicaRole = "replica";
+
+using ReplicaUrls = std::vector<std::string>;
+// By URL, the name of the replica that confirms there.
+using ReplicaNames = std::map<std::string, std::string>;
 
 // What a node last heard from one of its upstreams or, for an origin, its replicas.
 struct PeerStatus {
@@ -32,12 +37,13 @@ struct NodeStatus {
   // What is stored, whether or not it is served. Unset and empty for an empty repository.
   std::optional<uint64_t> revision;
   std::string manifest;
+  Manifest decoded_manifest;                     // Not encoded.
   std::optional<RepositoryIdentity> repository;  // Of the manifest, or else of the epoch.
   std::optional<Epoch> epoch;
   std::optional<Hash> epoch_key_list;     // Of a replica. See EpochHistory.
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
   std::string name;                       // Of a replica: its --url, or its host name and port.
-  std::map<std::string, std::string> replica_names;  // See ReplicaNames.
+  ReplicaNames replica_names;
 
   bool is_serving = false;             // It answers requests for the manifest.
   bool is_voter = false;               // An origin has found this replica process up to date.

@@ -1,4 +1,4 @@
-#include "replica/epoch_history.h"
+#include "replication/epoch_history.h"
 
 #include <algorithm>
 

@@ -1,0 +1,26 @@
+// The message by which an origin offers its epoch to a replica.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "replication/node_status.h"
+
+namespace zenith {
+
+// Far above any real revision number, and low enough for every JSON reader and for any addition.
+inline constexpr uint64_t kMaxEpochLimit = uint64_t{1} << 52;
+// Whoever steals a signing key cannot use up the revision numbers with a few requests.
+inline constexpr uint64_t kMaxLimitIncrease = uint64_t{1} << 24;
+
+struct EpochOffer {
+  Epoch epoch;
+  ReplicaUrls replica_urls;       // The origin's --replica options.
+  std::string admitted_instance;  // The replica process that may vote from now on, if any.
+  // These two are of the origin's manifest, which the encoded offer includes.
+  std::optional<Hash> key_list;  // See EpochHistory.
+  std::optional<RepositoryIdentity> repository;
+  ReplicaNames replica_names;
+};
+
+}  // namespace zenith

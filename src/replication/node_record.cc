@@ -1,0 +1,76 @@
+#include "replication/node_record.h"
+
+#include <algorithm>
+#include <array>
+
+#include "replication/json_decoding.h"
+
+namespace zenith::replication {
+namespace {
+
+constexpr std::array<std::string_view, 3> kRoleNames = {"origin", "replica", "mirror"};
+constexpr std::array<std::string_view, 3> kPhaseNames = {"first-sync", "unverified", "verified"};
+
+std::string MakeHeader(std::string_view body) {
+  return fmt::format("zenith-epoch-record 1 {}\n", ComputeHash(body));
+}
+
+template <typename Enum>
+StatusOr<Enum> DecodeName(const nlohmann::json& value, std::span<const std::string_view> names) {
+  const auto found = std::ranges::find(names, value.get<std::string>());
+  if (found == names.end()) return DataLossError("unknown role or phase {}", SerializeJson(value));
+  return static_cast<Enum>(found - names.begin());
+}
+
+StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
+  NodeRecord record;
+  if (const Epoch epoch = DecodeEpoch(value.at("epoch")); epoch.limit > 0) record.epoch = epoch;
+  value.at("replica_urls").get_to(record.replica_urls);
+  ZENITH_ASSIGN_OR_RETURN(record.key_list, DecodeOptionalHash(value, "key_list"));
+  ZENITH_ASSIGN_OR_RETURN(record.repository, DecodeRepositoryIdentity(value));
+  if (!value.contains("role")) return DecodedNodeRecord{record, /*has_only_epoch=*/true};
+  ZENITH_ASSIGN_OR_RETURN(record.role, DecodeName<Role>(value.at("role"), kRoleNames));
+  ZENITH_ASSIGN_OR_RETURN(record.phase, DecodeName<SyncPhase>(value.at("phase"), kPhaseNames));
+  value.at("replica_names").get_to(record.replica_names);
+  record.confirmed_revision = DecodeNumber(value.at("confirmed_revision"));
+  value.at("requires_signatures").get_to(record.requires_signatures);
+  if (value.contains("review")) {
+    record.review = {DecodeNumber(value.at("review").at("own_revision")),
+                     DecodeNumber(value.at("review").at("recovered_revision"))};
+  }
+  value.at("default_name").get_to(record.default_name);
+  value.at("discovered_urls").get_to(record.discovered_urls);
+  value.at("reached_quorum").get_to(record.has_reached_quorum);
+  return DecodedNodeRecord{record};
+}
+
+}  // namespace
+
+std::string EncodeNodeRecord(const NodeRecord& record) {
+  nlohmann::json value = {{"role", kRoleNames[static_cast<size_t>(record.role)]},
+                          {"phase", kPhaseNames[static_cast<size_t>(record.phase)]},
+                          {"epoch", EncodeEpoch(record.epoch.value_or(Epoch()))},
+                          {"replica_urls", record.replica_urls},
+                          {"replica_names", record.replica_names},
+                          {"confirmed_revision", record.confirmed_revision},
+                          {"requires_signatures", record.requires_signatures},
+                          {"default_name", record.default_name},
+                          {"discovered_urls", record.discovered_urls},
+                          {"reached_quorum", record.has_reached_quorum}};
+  if (record.key_list) value["key_list"] = record.key_list->ToHex();
+  AddRepositoryIdentity(record.repository, value);
+  if (record.review) {
+    value["review"] = {{"own_revision", record.review->own_revision},
+                       {"recovered_revision", record.review->recovered_revision}};
+  }
+  const std::string body = SerializeJson(value) + "\n";
+  return MakeHeader(body) + body;
+}
+
+StatusOr<DecodedNodeRecord> DecodeNodeRecord(std::string_view text) {
+  const std::string_view body = text.substr(text.find('\n') + 1);
+  if (!text.starts_with(MakeHeader(body))) return DataLossError("wrong header or checksum");
+  return DecodeJson<DecodedNodeRecord>("epoch record", body, DecodeFields);
+}
+
+}  // namespace zenith::replication

@@ -1,0 +1,79 @@
+// All that the replication protocol stores on a node. See docs/replication.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "replication/node_status.h"
+
+namespace zenith::replication {
+
+enum class Role {
+  // The directory has issued its revisions itself. An origin on any other directory takes this role
+  // once it has recovered, because that directory may lack issued revisions.
+  kOrigin,
+  kReplica,  // It may belong to the confirming replicas.
+  kMirror,   // It has never accepted an offer, or every URL of the list leads to another process.
+};
+
+// How far a replica has come since it lost its disk.
+enum class SyncPhase {
+  kFirstSync,   // It has started without a manifest, and has not caught up since.
+  kUnverified,  // It may have lost an epoch, which catching up does not copy.
+  kVerified,    // An origin has admitted it since.
+};
+
+// Revisions that an origin with an intact directory has found on its replicas. Its device was then
+// rolled back, a second origin has run, or the signing key is stolen.
+struct PendingReview {
+  uint64_t own_revision = 0;
+  uint64_t recovered_revision = 0;
+  bool operator==(const PendingReview&) const = default;
+};
+
+struct NodeRecord {
+  // Whether the file was corrupt, and no epoch has been stored since.
+  bool IsEpochLost() const { return role == Role::kReplica && !epoch; }
+  bool operator==(const NodeRecord&) const = default;
+
+  Role role = Role::kMirror;
+  SyncPhase phase = SyncPhase::kVerified;
+
+  // A mirror keeps the epoch that it had as a replica, which still fences old origins.
+  std::optional<Epoch> epoch;
+  ReplicaUrls replica_urls;      // Of `epoch`.
+  std::optional<Hash> key_list;  // See EpochHistory.
+  std::optional<RepositoryIdentity> repository;
+  ReplicaNames replica_names;
+
+  // Of an origin.
+
+  // No revision up to this one is abandoned. Replicas cannot show that a revision is unconfirmed if
+  // the origin confirmed it alone, or if more disks are old than the fault assumption allows.
+  uint64_t confirmed_revision = 0;
+  bool requires_signatures = false;
+  std::optional<PendingReview> review;
+
+  // Of a replica or mirror.
+
+  std::string default_name;     // With which it first accepted an offer.
+  ReplicaUrls discovered_urls;  // The confirming replicas, as other nodes know them from an epoch.
+  bool has_reached_quorum = false;  // Of `discovered_urls`, so no firewall separates them.
+};
+
+// Returns what a node must assume if its record is corrupt.
+inline NodeRecord MakeLostRecord() {
+  return {.role = Role::kReplica, .phase = SyncPhase::kFirstSync};
+}
+
+// 0.4.0 and earlier read the epoch and its list from the result, and ignore the rest.
+std::string EncodeNodeRecord(const NodeRecord& record);
+
+struct DecodedNodeRecord {
+  NodeRecord record;
+  bool has_only_epoch = false;  // 0.4.0 or earlier wrote it, and keeps the rest in other files.
+};
+StatusOr<DecodedNodeRecord> DecodeNodeRecord(std::string_view text);
+
+}  // namespace zenith::replication

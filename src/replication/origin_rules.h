@@ -1,0 +1,84 @@
+// The parts of the origin's machine. Internal to the replication library.
+#pragma once
+
+#include "replication/origin_machine.h"
+
+namespace zenith::replication {
+
+// origin_machine.cc
+
+// Returns kFailedPrecondition if an origin that knows no epoch needs --next-revision.
+Status CheckNextRevisionIsKnown(const OriginState& state, const RepositoryHead& head);
+// Changes the record. `epoch` is not durable yet.
+void SetOwnEpoch(Transition& transition, const Epoch& epoch, const ReplicaUrls& urls);
+RequestStatus MakeOfferRequest(const OriginState& state, const Epoch& epoch,
+                               const ReplicaUrls& urls);
+uint64_t ComputeNextRevision(const OriginState& state, uint64_t head_revision);
+
+// origin_authentication.cc
+
+// Fails unless `status` is that of a replica, with a signature if that is required.
+Status CheckStatusSource(const OriginState& state, const NodeStatus& status);
+// Learns the bindings of URLs to names that the responses of `query` report, and then moves each
+// response that contradicts one to the errors.
+void RejectImpostors(NodeRecord& record, StatusQueryResult& query);
+// For a ready origin. Binds an unbound `url`, and notes whether `status` is signed.
+Status AuthenticateReplica(OriginState& state, Transition& transition, const std::string& url,
+                           const NodeStatus& status);
+// Names the replicas whose unsigned statuses are accepted. Empty if there is none.
+std::string GetSignatureWarning(const OriginState& state);
+
+// origin_recovery.cc
+
+void StartRecovery(OriginState& state, Transition& transition);
+// Returns true once `state.recovery->epoch` is established.
+bool AdvanceRecovery(OriginState& state, Transition& transition);
+
+// suspect_revisions.cc
+
+// False if the manifest of `status` is not above `head`, or the key list of `head` rules it out.
+bool CanAdopt(const RepositoryHead* head, const NodeStatus& status);
+// Removes the manifests that no origin has issued from `state.recovery->query`, or else their whole
+// responses.
+void RejectForgedRevisions(OriginState& state, Transition& transition);
+// Removes the newest responses from `recovery.query` for as long as `rule` holds without them.
+void RejectUnconfirmedRevisions(RecoveryState& recovery, Transition& transition,
+                                const QuorumRule& rule);
+// Returns the manifest that must replace the head of a restored directory, if the responses show
+// that its key list is unconfirmed and rules out a later revision of the replicas.
+std::optional<std::string> FindManifestAfterLostKeyChange(const OriginState& state,
+                                                          const RepositoryHead* head);
+
+// origin_leader.cc
+
+void StartLeading(OriginState& state, Transition& transition);
+// Ignores `received` unless it answers the pending request to a replica.
+void RecordReplicaStatus(OriginState& state, Transition& transition, StatusReceived& received);
+void AdvanceLeader(OriginState& state, Transition& transition);
+// Whether only an empty revision can supersede, or make confirmable, what earlier epochs have left.
+bool NeedsEmptyRevision(const LeaderState& leader, uint64_t head_revision);
+
+// origin_quorums.cc
+
+// Whether a majority may have lost their epochs since this origin's start.
+bool HasUnverifiedMajority(const LeaderState& leader);
+// Whether a replica holds the proposal of an origin that started after this one. Only a quorum
+// without it shows that it has failed.
+bool HasLaterProposal(const LeaderState& leader);
+// Whether the disk that `replica` has lost may have held the epoch of a successor of this origin.
+bool MayHaveLostLaterEpoch(const LeaderState& leader, const ReplicaView& replica);
+// Whether a confirmation quorum has held the epoch in response to `request_id` or later requests,
+// which proves that no other origin had taken over before.
+bool HasQuorumSince(const LeaderState& leader, uint64_t request_id);
+bool CanAdmit(const LeaderState& leader, const ReplicaView& replica);
+// An origin that loses its disk learns from the replicas which servers have confirmed.
+bool HoldsNames(const NodeRecord& record, const NodeStatus& status);
+// Establishes an extension, and raises the quorum time and the confirmed revision.
+void UpdateQuorums(OriginState& state, uint64_t head_revision);
+
+inline constexpr char kUnverifiedMajorityWarning[] =
+    "no publish is confirmed, because a majority of the replicas have an empty or restored "
+    "directory and may have lost the epoch of another origin; unless another origin has replaced "
+    "this one, restart it";
+
+}  // namespace zenith::replication

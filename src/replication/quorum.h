@@ -1,0 +1,32 @@
+// The statuses of several nodes, and the quorums that they form.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "replication/node_status.h"
+
+namespace zenith {
+
+struct NodeResponse {
+  std::string url;
+  NodeStatus status;
+  std::vector<std::string> other_urls;  // These lead to the same process.
+};
+
+struct StatusQueryResult {
+  void AddResult(const std::string& url, StatusOr<NodeStatus> status);
+
+  // One per distinct process, even if several URLs lead to it.
+  std::vector<NodeResponse> responses;
+  std::vector<std::string> errors;  // One per URL that gave no response.
+};
+
+// Returns how many of `responses` have a record of `epoch`, whatever its limit.
+size_t CountEpochHolders(std::span<const NodeResponse> responses, const Epoch& epoch);
+
+// Applies OverlapsEveryConfirmation to the responses of some of `replica_count` replicas.
+bool HasOverlap(size_t replica_count, std::span<const NodeResponse> responses);
+
+}  // namespace zenith

@@ -1,0 +1,124 @@
+// Runs the production machines under faults. cmake/replication_mutants.cmake shows that these tests
+// fail if a rule is removed.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <iostream>
+
+#include "base/text.h"
+#include "replication/testing/exploration.h"
+
+namespace zenith::replication {
+namespace {
+
+using enum Move;
+
+// A move that is listed several times is drawn more often.
+std::vector<Move> ListMoves(std::vector<Move> moves) {
+  moves.insert(moves.end(), {kPublish, kPublish, kPublish, kPublish, kRetryPublishes, kUseUpNumbers,
+                             kCrash, kStop, kRestart, kRestart, kRestart, kToggleIsolation,
+                             kToggleLink, kPause, kStepClock});
+  return moves;
+}
+
+std::vector<Move> ListDiskMoves(std::vector<Move> moves = {}) {
+  moves.insert(moves.end(), {kRestartEmpty, kRestartRestored, kRestartRolledBack, kRestartCorrupt});
+  return ListMoves(std::move(moves));
+}
+
+void ExpectSafe(const ExplorationResult& result) {
+  EXPECT_EQ(result.violation, "") << result.trace;
+  EXPECT_GE(10 * result.confirmed_count, result.execution_count)
+      << "too few publishes were confirmed";
+  std::cout << result.execution_count << " executions, " << result.confirmed_count
+            << " confirmations\n";
+}
+
+ExplorationResult Simulate(const Scenario& scenario) {
+  const char* seed_count = std::getenv("ZENITH_SIMULATION_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return RunRandomExecutions(scenario, ParseUint64(seed_count ? seed_count : "").value_or(3000));
+}
+
+class SimulationSizeTest : public testing::TestWithParam<int> {};
+
+TEST_P(SimulationSizeTest, SurvivesLostDisks) {
+  ExpectSafe(Simulate({.moves = ListDiskMoves({kToggleFullDisk}), .replica_count = GetParam()}));
+}
+
+INSTANTIATE_TEST_SUITE_P(ReplicaCounts, SimulationSizeTest, testing::Values(1, 2, 3, 4, 5));
+
+TEST(SimulationTest, SurvivesTwoOrigins) {
+  ExpectSafe(Simulate({.moves = ListDiskMoves({kRestart, kRestart}), .origin_count = 2}));
+}
+
+TEST(SimulationTest, SurvivesChangesOfTheList) {
+  ExpectSafe(Simulate({.moves = ListDiskMoves({kChangeList, kChangeList, kToggleFullDisk}),
+                       .replica_count = 4,
+                       .first_list = 0b0111}));
+}
+
+TEST(SimulationTest, SurvivesLostKeyRotation) {
+  ExpectSafe(Simulate({.moves = ListDiskMoves({kRotateKey, kToggleIsolation, kToggleLink})}));
+}
+
+TEST(SimulationTest, ForcedRecoveryKeepsWhatItHasSeen) {
+  ExpectSafe(Simulate({.moves = ListDiskMoves({kRestartForced, kToggleIsolation})}));
+}
+
+TEST(SimulationTest, SurvivesLostAndUnreadableObjects) {
+  for (const int replica_count : {1, 3}) {
+    ExpectSafe(Simulate({.moves = ListDiskMoves({kLoseObject, kToggleReadErrors}),
+                         .replica_count = replica_count}));
+  }
+}
+
+TEST(SimulationTest, SurvivesLostObjectOfAnOriginWithoutReplicas) {
+  ExpectSafe(Simulate(
+      {.moves = ListMoves({kLoseObject, kChangeList}), .replica_count = 2, .first_list = 0}));
+}
+
+TEST(SimulationTest, FailsBeyondTheFaultAssumption) {
+  EXPECT_NE(
+      Simulate({.moves = ListDiskMoves(), .replica_count = 1, .extra_stale_count = 1}).violation,
+      "");
+}
+
+TEST(SimulationTest, DependsOnlyOnTheSeed) {
+  const Scenario scenario{.moves = ListDiskMoves()};
+  EXPECT_EQ(RunRandomExecutions(scenario, 20).confirmed_count,
+            RunRandomExecutions(scenario, 20).confirmed_count);
+}
+
+TEST(ModelCheckTest, IsSafeAfterAnyLostDisks) {
+  const Scenario scenario{
+      .moves = {kPublish, kRestart, kRestartEmpty, kRestartRolledBack, kToggleIsolation}};
+  ExpectSafe(RunAllExecutions(scenario, {.move_count = 5}));
+}
+
+TEST(ModelCheckTest, IsSafeIfAnyStepIsInterrupted) {
+  const Scenario scenario{.moves = {kPublish, kStop, kRestart, kRestartEmpty, kToggleIsolation}};
+  ExpectSafe(RunAllExecutions(scenario, {.move_count = 3, .interruption_count = 1}));
+}
+
+TEST(ModelCheckTest, IsSafeWhileTwoOriginsRun) {
+  const Scenario scenario{.moves = {kPublish, kRestart, kRestartEmpty, kToggleIsolation},
+                          .origin_count = 2};
+  ExpectSafe(
+      RunAllExecutions(scenario, {.prefix = {{kToggleIsolation}, {kRestart, 1}}, .move_count = 5}));
+}
+
+// The first replica has an unconfirmed rotation, and the others are cut off.
+TEST(ModelCheckTest, IsSafeIfARotationIsLost) {
+  const Scenario scenario{.moves = {kPublish, kRestart, kRestartEmpty, kToggleIsolation}};
+  ExpectSafe(RunAllExecutions(scenario, {.prefix = {{kToggleIsolation, 2},
+                                                    {kToggleIsolation, 3},
+                                                    {kRotateKey},
+                                                    {kToggleIsolation, 1},
+                                                    {kCrash},
+                                                    {kToggleIsolation, 2},
+                                                    {kToggleIsolation, 3}},
+                                         .move_count = 5}));
+}
+
+}  // namespace
+}  // namespace zenith::replication
