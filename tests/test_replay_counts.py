@@ -278,6 +278,22 @@ def test_an_early_exit_wastes_a_bounded_amount(cluster, length):
     check_waste(cluster, contents, format_reads(contents, ["lib/used"]) + ranges, ["lib/used"])
 
 
+@pytest.mark.parametrize("stride", [1, 8])
+def test_a_wrong_trace_wastes_a_bounded_amount_of_whole_packs(cluster, stride):
+    """A mount without a Zenith proxy, as behind Squid or nginx, fetches whole packs."""
+    size = UNUSED_BLOCK_COUNT * BLOCK_BYTES
+    contents = {"lib/used": b"used", "lib/unused": generate_content(0, size)}
+    ranges = [f"{offset} 4096 {size} lib/unused" for offset in range(0, size, stride * BLOCK_BYTES)]
+    files = publish_with_profile(cluster, contents, format_reads(contents, ["lib/used"]) + ranges)
+    mounts = [cluster.start_mount(option, proxies=[])
+              for option in ("--no-prefetch", "--no-trace-reports")]
+    for mount in mounts:
+        check_files(mount, files, ["bin/job", "lib/used"])
+    wait_until(lambda: mounts[1].get_metric(LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
+    needed_bytes, fetched_bytes = (wait_for_final_value(mount, LAN_BYTES) for mount in mounts)
+    assert fetched_bytes <= 2 * needed_bytes + INITIAL_WASTE_BYTES
+
+
 @pytest.mark.real_time
 def test_tiny_false_steps_between_true_ones_waste_a_bounded_amount(cluster):
     used = {f"lib/{index:04}": generate_content(index, BLOCK_BYTES)

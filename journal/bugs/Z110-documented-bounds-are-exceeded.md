@@ -20,8 +20,10 @@ A model found it by comparing the manual with the measurements in [targets.md](.
 ## Fix
 
 [The waste behind a Zenith proxy](Z110-chance-hits-earn-waste.md) is fixed. The README lists what is open.
-Later runs took up to 490 MB of memory. Behind another cache, the budget would have to pay for whole packs, including the 256 MiB that a
-worker pulls across the WAN ahead of its job. That would slow the first job of a cold site, and was not built.
+Later runs took up to 490 MB of memory.
+
+Behind another cache, the budget now pays for whole packs, and a read of any block confirms its pack. The 256 MiB that a worker pulled across the
+WAN ahead of its job are only hinted, so there the first job of a cold site is as far ahead as its budget allows. That job was not timed.
 
 ## Failed attempts
 
@@ -38,7 +40,7 @@ None.
 
 ## Tests
 
-`test_large_traces_fit_in_the_documented_memory` and `test_a_wrong_trace_wastes_a_bounded_amount_behind_nginx`
-in tests/known_bugs/test_sites_bugs.py show 1 and 2. In the second, a job that needs 1 KB fetches 157 MB.
+`test_large_traces_fit_in_the_documented_memory` shows 1. `test_a_wrong_trace_wastes_a_bounded_amount_of_whole_packs` guards 2; before the fix, its
+job needed 1 KB and fetched 157 MB.
 
 `test_holes_of_a_file_with_many_extents_are_not_counted` in tests/known_bugs/test_mount_bugs.py shows the sparse file.

@@ -119,21 +119,6 @@ def test_short_lifetime_bounds_the_adoption_while_replicas_stall(
     wait_until(lambda: mount.get_revision() == revision, "the adoption", timeout=2)
 
 
-def test_a_wrong_trace_wastes_a_bounded_amount_behind_nginx(cluster, tmp_path):
-    size = UNUSED_BLOCK_COUNT * BLOCK_BYTES
-    contents = {"lib/used": b"used", "lib/unused": generate_content(0, size)}
-    ranges = [f"{offset} 4096 {size} lib/unused" for offset in range(0, size, 8 * BLOCK_BYTES)]
-    files = publish_with_profile(cluster, contents, format_reads(contents, ["lib/used"]) + ranges)
-    with run_nginx_route(cluster.origin, tmp_path / "cache") as route:
-        mounts = [cluster.start_mount(option, **route)
-                  for option in ("--no-prefetch", "--no-trace-reports")]
-        for mount in mounts:
-            check_files(mount, files, ["bin/job", "lib/used"])
-        time.sleep(5)
-        needed_bytes, fetched_bytes = (mount.get_metric(LAN_BYTES) for mount in mounts)
-        assert fetched_bytes <= 2 * needed_bytes + INITIAL_WASTE_BYTES
-
-
 def test_large_traces_fit_in_the_documented_memory(cluster):
     contents = {"bin/job": b"job", "lib/used": b"used"}
     prefix = "opt/spack/linux-almalinux9-x86_64_v3/gcc-13.2.0/analysis/lib/python3.12/site-packages"

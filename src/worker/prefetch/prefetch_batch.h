@@ -19,7 +19,7 @@ namespace zenith {
 
 // How far the data of a prediction travels.
 enum class PrefetchTarget {
-  kSite,       // Hints to a Zenith proxy; from any other source, whole packs are fetched.
+  kSite,       // Hints to a Zenith proxy; for other sources, see RequestPacks.
   kWorker,     // Into this worker's memory window and disk cache.
   kPageCache,  // Into the kernel's caches. Equals kWorker where preloading is unavailable.
 };
@@ -105,7 +105,7 @@ struct PrefetchBatch {
   // The job's order is unknown, so that only a growing budget gets ahead of it.
   bool is_unordered = false;
   // No trace holds these steps, so `on_hidden_accesses` also gets listings and files that are only
-  // opened, as for mmap. Where that is impossible, the target is kWorker. kSite only hints.
+  // opened, as for mmap. Where that is impossible, the target is kWorker.
   bool is_untraced = false;
 };
 

@@ -86,7 +86,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
           stream->budget->GetLookaheadBytes() > GetMaxLookaheadBytes(1)) {
         break;
       }
-      ChargeBlock(stream, block, /*is_guess=*/true);
+      ChargeGuess(stream, block);
     }
     batch.blocks.push_back(block);
     content_bytes += block.content_size;
@@ -99,22 +99,23 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
 }
 
 void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
-                                    const PrefetchStreamPtr& guess_stream, bool only_hints) {
-  const SourceSelector& sources = fetcher_.sources();
+                                    const PrefetchStreamPtr& guess_stream) {
   std::vector<ObjectRef> hints;
   PrefetchBatch fetches;
   for (const BlockRef& block : blocks) {
     const BlockRef pack = MakeWholeObjectBlock(block.pack);
     if (blocks_.Locate(block) != BlockStore::Location::kAbsent) continue;
+    const bool is_hinted = HasZenithProxy(block.pack);
+    if (!is_hinted && guess_stream == nullptr && block != pack) continue;
     if (guess_stream != nullptr) {
       if (site_.WasRead(pack.hash) || catalogs_.MayBePurged(pack.hash)) continue;
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
     }
     if (!site_.RecordRequest(pack.hash)) continue;
-    if (guess_stream != nullptr) ChargeBlock(guess_stream, pack, /*is_guess=*/true);
-    if (sources.IsZenithProxy(sources.RankProxies(pack.hash).front())) {
+    if (guess_stream != nullptr) ChargeGuess(guess_stream, pack);
+    if (is_hinted) {
       hints.push_back(block.pack);
-    } else if (!only_hints) {
+    } else {
       fetches.blocks.push_back(pack);
     }
   }
@@ -123,13 +124,32 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
   if (!fetches.blocks.empty()) Enqueue({pack_stream_, std::move(fetches), /*is_guess=*/true});
 }
 
-void PrefetchExecutor::ChargeBlock(const PrefetchStreamPtr& stream, const BlockRef& block,
-                                   bool is_guess) {
+bool PrefetchExecutor::HasZenithProxy(const ObjectRef& pack) const {
+  return fetcher_.sources().IsZenithProxy(fetcher_.sources().RankProxies(pack.hash).front());
+}
+
+BlockRef PrefetchExecutor::FindFetchUnit(const BlockRef& block) const {
+  if (HasZenithProxy(block.pack) || blocks_.Locate(block) != BlockStore::Location::kAbsent)
+    return block;
+  const MutexLock lock(mutex_);
+  return fetched_packs_.Contains(block.pack.hash) ? BlockRef() : MakeWholeObjectBlock(block.pack);
+}
+
+absl::flat_hash_map<uint64_t, uint64_t> PrefetchExecutor::BeginFetches(
+    std::span<const BlockRef> blocks) {
+  absl::flat_hash_map<uint64_t, uint64_t> costs_by_key;
+  for (const BlockRef& block : blocks) {
+    const BlockRef unit = FindFetchUnit(block);
+    if (unit.stored_size > 0) costs_by_key.emplace(unit.hash.GetPrefix(), GetFetchCostBytes(unit));
+    if (const MutexLock lock(mutex_); unit.stored_size > block.stored_size)
+      fetched_packs_.Insert(unit.hash);
+  }
+  return costs_by_key;
+}
+
+void PrefetchExecutor::ChargeGuess(const PrefetchStreamPtr& stream, const BlockRef& block) {
   const WasteBudget::Cost cost{GetFetchCostBytes(block)};
-  if (!is_guess) CountReplayedBytes(cost);
-  AddCharge(
-      {stream, cost, is_guess, stream->budget->Spend(cost), is_guess ? 0 : cost.GetSizeBytes()},
-      block.hash.GetPrefix());
+  AddCharge({stream, cost, /*is_guess=*/true, stream->budget->Spend(cost)}, block.hash.GetPrefix());
 }
 
 void PrefetchExecutor::AddCharge(Charge charge, uint64_t key) {
@@ -152,17 +172,15 @@ bool PrefetchExecutor::IsCharged(const BlockRef& block) {
 uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint64_t length) {
   const auto extents = catalogs_.memory_reader().GetExtents(file, offset, length);
   if (!extents.ok()) return 0;
-  uint64_t missed_bytes = 0;
-  absl::flat_hash_set<Hash> missed_blocks;
+  std::vector<BlockRef> absent_blocks;
   std::vector<uint64_t> keys;
   for (const BlockRef& block : ListBlocks(*extents)) {
-    if (blocks_.Locate(block) == BlockStore::Location::kAbsent &&
-        missed_blocks.insert(block.hash).second) {
-      missed_bytes += GetFetchCostBytes(block);
-    }
+    if (blocks_.Locate(block) == BlockStore::Location::kAbsent) absent_blocks.push_back(block);
     keys.insert(keys.end(), {block.hash.GetPrefix(), block.pack.hash.GetPrefix()});
   }
   ConfirmCharges(keys);
+  uint64_t missed_bytes = 0;
+  for (const auto& [key, fetch_bytes] : BeginFetches(absent_blocks)) missed_bytes += fetch_bytes;
   return missed_bytes;
 }
 
@@ -265,11 +283,12 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   }
   Slice slice =
       TakeSlice(batch->plan, batch->position, slice_bytes, std::min(slice_bytes, max_stored_bytes),
-                catalogs_.MakeReader(*batch->loads), target);
+                catalogs_.MakeReader(*batch->loads), target,
+                [this](const BlockRef& block) { return FindFetchUnit(block); });
   if (!is_watched) slice.watch_items.clear();
   const Status status = slice.status;
   if (stream->target == PrefetchTarget::kSite) {
-    RequestPacks(slice.blocks, nullptr, /*only_hints=*/batch->plan.is_untraced);
+    RequestPacks(slice.blocks, nullptr);
   } else if (!slice.is_empty()) {
     if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr, batch->plan.is_unordered);
     LoadSlice(batch, std::move(slice), target, stream->is_urgent);
@@ -294,7 +313,6 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
 
 void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored,
                                    bool is_unordered) {
-  const bool is_limited = stream->limits.initial_bytes != WasteBudget::Limits::kUnlimitedBytes;
   std::vector<BlockRef> absent_blocks;
   std::vector<BlockRef> other_blocks;
   std::erase_if(slice.blocks, [&](const BlockRef& block) {
@@ -302,32 +320,26 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
     (location == BlockStore::Location::kAbsent ? absent_blocks : other_blocks).push_back(block);
     return !is_stored && location == BlockStore::Location::kLocal;
   });
-  if (!is_limited) return;
+  if (stream->limits.initial_bytes == WasteBudget::Limits::kUnlimitedBytes) return;
+  const auto fetch_costs_by_key = BeginFetches(absent_blocks);
+  WasteBudget::Cost cost;
+  for (const auto& [key, fetch_bytes] : fetch_costs_by_key) cost.fetch_bytes += fetch_bytes;
+  absl::flat_hash_set<uint64_t> proven_keys;
   if (is_stored) {
-    return ChargeStoredSlice(stream, slice, is_unordered ? 100 : ChooseProvenPercent(*stream),
-                             absent_blocks, other_blocks);
+    cost.content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
+    const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
+    const uint64_t proven_percent = is_unordered ? 100 : ChooseProvenPercent(*stream);
+    proven_keys =
+        ProveBlocks(slice, absent_blocks, 1 + absent_bytes * proven_percent / 100, cache_);
+    // A warm cache holds the blocks that jobs use and lacks the others. So the content of a mostly
+    // cached slice has a proof of its own.
+    if (absent_bytes <= CountStoredBytes(other_blocks))
+      proven_keys = ProveBlocks(slice, other_blocks, 1, cache_);
   }
-  for (const BlockRef& block : absent_blocks) ChargeBlock(stream, block, /*is_guess=*/false);
-}
-
-void PrefetchExecutor::ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice,
-                                         uint64_t proven_percent,
-                                         std::span<const BlockRef> absent_blocks,
-                                         std::span<const BlockRef> other_blocks) {
-  const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
-  const WasteBudget::Cost cost{kCostPerFetchedByte * absent_bytes,
-                               slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size()};
-  absl::flat_hash_set<uint64_t> proven_keys =
-      ProveBlocks(slice, absent_blocks, 1 + absent_bytes * proven_percent / 100, cache_);
-  // A warm cache holds the blocks that jobs use and lacks the others. So the content of a mostly
-  // cached slice has a proof of its own.
-  if (2 * absent_bytes <= slice.stored_bytes)
-    proven_keys = ProveBlocks(slice, other_blocks, 1, cache_);
   const uint64_t position = stream->budget->Spend(cost);
-  for (const BlockRef& block : absent_blocks)
-    AddCharge({.stream = stream, .cost = {GetFetchCostBytes(block)}, .position = position},
-              block.hash.GetPrefix());
-  if (!proven_keys.empty()) CountReplayedBytes(cost);
+  for (const auto& [key, fetch_bytes] : fetch_costs_by_key)
+    AddCharge({stream, {fetch_bytes}, false, position, is_stored ? 0 : fetch_bytes}, key);
+  if (!is_stored || !proven_keys.empty()) CountReplayedBytes(cost);
   for (const uint64_t key : proven_keys) {
     AddCharge({.stream = stream,
                .cost = {.content_bytes = cost.GetExcessContentBytes() / proven_keys.size()},

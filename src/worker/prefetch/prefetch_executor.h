@@ -101,14 +101,21 @@ class PrefetchExecutor {
   void AddCharge(Charge charge, uint64_t key);
   void ConfirmCharges(std::span<const uint64_t> keys);
   // Spends the cost of fetching `block`, and adds that charge.
-  void ChargeBlock(const PrefetchStreamPtr& stream, const BlockRef& block, bool is_guess);
+  void ChargeGuess(const PrefetchStreamPtr& stream, const BlockRef& block);
   // True if a running job has paid for fetching `block`, and no job has read it since.
   bool IsCharged(const BlockRef& block);
+  bool HasZenithProxy(const ObjectRef& pack) const;
+  // See FetchUnitFinder. Only a Zenith proxy sends parts of packs. The result is empty for a pack
+  // that is being fetched for another block.
+  BlockRef FindFetchUnit(const BlockRef& block) const;
+  // Returns the cost of the absent `blocks` by the hash prefixes of their fetch units. The caller
+  // is about to load them.
+  absl::flat_hash_map<uint64_t, uint64_t> BeginFetches(std::span<const BlockRef> blocks);
   uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
   // Moves the packs of the absent `blocks` across the WAN, in order and once each. A Zenith proxy
-  // gets hints, and from any other source they are fetched. `guess_stream` pays, unless it is null.
-  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream,
-                    bool only_hints = false);
+  // gets hints. From any other source a pack is fetched if `guess_stream` pays for it, and a
+  // catalog always.
+  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream);
   // Runs `event`, and then StartSlices, on the executor's thread.
   void PostEvent(std::function<void()> event);
 
@@ -122,9 +129,6 @@ class PrefetchExecutor {
   // Spends the cost of `slice`, and with `is_stored` takes its checkpoints out of its ranges.
   void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored,
                    bool is_unordered);
-  void ChargeStoredSlice(const PrefetchStreamPtr& stream, Slice& slice, uint64_t proven_percent,
-                         std::span<const BlockRef> absent_blocks,
-                         std::span<const BlockRef> other_blocks);
   void LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
   void DropBatches(const StreamKey& stream);
   void ReleaseBatch(Batch& batch);
@@ -147,6 +151,7 @@ class PrefetchExecutor {
   PreloadTarget* preload_target_ ABSL_GUARDED_BY(mutex_) = nullptr;
   // By the hash prefix of a block, or of a guessed pack.
   RecentMap<uint64_t, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){14'000};
+  RecentSet<Hash> fetched_packs_ ABSL_GUARDED_BY(mutex_){64};  // Includes those in flight.
 
   // These belong to the executor's thread.
   std::map<StreamKey, std::deque<BatchPtr>, std::owner_less<>> queues_;

@@ -50,7 +50,7 @@ using BlockKeys = absl::InlinedVector<uint64_t, 2>;
 struct WatchRequest {
   struct Item {
     const PrefetchStep* step = nullptr;
-    BlockKeys proven_blocks;  // Those that every read of the file needs.
+    BlockKeys proven_blocks;  // Those that every read of the file needs, and their packs.
   };
   // Gets the first access of each item, and `proven_blocks` after its first read.
   using Callback = std::function<void(const PrefetchDirectory&, std::span<const HiddenAccess>,

@@ -14,8 +14,8 @@ namespace {
 // The work of a step, apart from its content, in bytes of content that take as long.
 constexpr uint64_t kStepWorkBytes = 8 * kKiB;
 
-// Returns the blocks that a mount without prefetching would fetch for any read of `file`. `extents`
-// are some of its extents.
+// Returns the blocks, and their packs, that a mount without prefetching would fetch for any read of
+// `file`. `extents` are some of its extents.
 BlockKeys ListProvenBlocks(const Entry& file, std::span<const FileExtent> extents) {
   if (extents.front().file_offset > 0 || GetEndOffset(extents.back()) < file.size) return {};
   const bool is_one_page = std::cmp_less_equal(file.size, getpagesize());
@@ -23,20 +23,22 @@ BlockKeys ListProvenBlocks(const Entry& file, std::span<const FileExtent> extent
   for (const auto& [file_offset, extent] : extents) {
     if (!is_one_page && extent.block != extents.front().extent.block) return {};
     if (extent.block && std::ranges::count(keys, extent.block->hash.GetPrefix()) == 0)
-      keys.push_back(extent.block->hash.GetPrefix());
+      keys.insert(keys.end(),
+                  {extent.block->hash.GetPrefix(), extent.block->pack.hash.GetPrefix()});
   }
   return keys;
 }
 
 class SliceBuilder {
  public:
-  SliceBuilder(const TreeReader& reader, PreloadTarget* target)
-      : reader_(reader), target_(target) {}
+  SliceBuilder(const TreeReader& reader, PreloadTarget* target, FetchUnitFinder find_fetch_unit)
+      : reader_(reader), target_(target), find_fetch_unit_(find_fetch_unit) {}
 
   void AddBlock(const BlockRef& block) {
     if (!added_blocks_.insert(block.hash).second) return;
     slice.blocks.push_back(block);
-    slice.stored_bytes += block.stored_size;
+    if (const BlockRef unit = find_fetch_unit_(block); added_units_.insert(unit.hash).second)
+      slice.stored_bytes += unit.stored_size;
     cost_bytes += block.content_size;
   }
 
@@ -80,7 +82,9 @@ class SliceBuilder {
  private:
   const TreeReader& reader_;
   PreloadTarget* const target_;
+  const FetchUnitFinder find_fetch_unit_;
   absl::flat_hash_set<Hash> added_blocks_;
+  absl::flat_hash_set<Hash> added_units_;
 };
 
 }  // namespace
@@ -109,8 +113,9 @@ PageRange MakePageRange(std::shared_ptr<const PreloadFile> file,
 }
 
 Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,
-                uint64_t max_stored_bytes, const TreeReader& reader, PreloadTarget* target) {
-  SliceBuilder builder(reader, target);
+                uint64_t max_stored_bytes, const TreeReader& reader, PreloadTarget* target,
+                FetchUnitFinder find_fetch_unit) {
+  SliceBuilder builder(reader, target, find_fetch_unit);
   while (position.block_index < batch.blocks.size() && builder.cost_bytes < max_bytes) {
     builder.AddBlock(batch.blocks[position.block_index++]);
   }

@@ -26,7 +26,7 @@ struct Slice {
   std::span<const PrefetchStep> steps;          // Those that it covers wholly or in part.
   std::vector<PageRange> ranges;                // Claimed.
   std::vector<BlockRef> blocks;                 // In order of first use.
-  uint64_t stored_bytes = 0;                    // Of `blocks`, as TakeSlice returns them.
+  uint64_t stored_bytes = 0;                    // Of the fetch units of `blocks`.
   std::vector<BlockRef> checkpoint_blocks;      // See ProveBlocks.
   std::vector<WatchRequest::Item> watch_items;  // The listings, and the steps that have `ranges`.
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
@@ -48,11 +48,15 @@ PageRange MakePageRange(std::shared_ptr<const PreloadFile> file,
                         std::span<const FileExtent> extents, uint64_t begin_offset,
                         uint64_t end_offset);
 
-// Takes about `max_bytes` of content, in about `max_stored_bytes` of blocks at most, from
+// Returns what loading `block` would transfer: the block, or its whole pack.
+using FetchUnitFinder = absl::FunctionRef<BlockRef(const BlockRef& block)>;
+
+// Takes about `max_bytes` of content, in about `max_stored_bytes` of fetch units at most, from
 // `position`, and advances that. If `target` is not null, the pages are claimed there, and the
 // slice holds only the blocks that are needed.
 Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t max_bytes,
-                uint64_t max_stored_bytes, const TreeReader& reader, PreloadTarget* target);
+                uint64_t max_stored_bytes, const TreeReader& reader, PreloadTarget* target,
+                FetchUnitFinder find_fetch_unit);
 
 // Groups `blocks` by pack, in order of first appearance, sorts each group by offset and removes
 // repetitions.
