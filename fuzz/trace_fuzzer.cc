@@ -1,6 +1,7 @@
 // Feeds the decoders of trace reports, bundles and indexes, and builds a model of each bundle.
 #include "base/byte_stream.h"
 #include "base/compression.h"
+#include "format/trace_set_codec.h"
 #include "trace/trace_model.h"
 
 namespace {
@@ -15,6 +16,11 @@ std::string WrapContent(std::string_view magic, std::string_view content) {
   return writer.TakeBytes();
 }
 
+void CheckModel(zenith::TraceSet set) {
+  const zenith::TraceModel model(std::move(set));
+  for (const zenith::TraceUnit& unit : model.units()) ZENITH_CHECK(unit.traces != 0);
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
@@ -27,8 +33,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     ZENITH_CHECK(zenith::DecodeTraceIndex(EncodeTraceIndex(*index)).value() == *index);
   }
   if (auto bundle = zenith::DecodeTraceBundle(WrapContent("ZTRB", input)); bundle.ok()) {
-    const zenith::TraceModel model(std::move(bundle->set));
-    for (const zenith::TraceUnit& unit : model.units()) ZENITH_CHECK(unit.traces != 0);
+    CheckModel(std::move(bundle->set));
   }
+  zenith::ByteReader reader(input);
+  if (zenith::TraceSet set = ReadTraceSet(reader); !reader.failed()) CheckModel(std::move(set));
   return 0;
 }

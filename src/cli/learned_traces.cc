@@ -77,7 +77,7 @@ nlohmann::json DescribeTrace(const TraceSet& set, size_t trace_index) {
   std::string first_file;
   for (const TraceSet::Step& step : trace.steps) {
     if (step.kind != StepKind::kRead) continue;
-    if (files.empty()) first_file = set.paths[step.path_index].path;
+    if (files.empty()) first_file = set.paths.GetPath(step.path_index);
     files.insert(step.path_index);
     byte_count += step.length;
   }

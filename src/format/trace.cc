@@ -1,88 +1,131 @@
 #include "format/trace.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <span>
 
 namespace zenith {
 namespace {
 
+// Returns a sorted table of the paths that `traces` use, and adapts their indexes to it.
+PathTable SortUsedPaths(const PathTable& paths, std::span<TraceSet::Member> traces) {
+  constexpr uint32_t kUnused = UINT32_MAX;
+  std::vector<uint32_t> new_indexes(paths.size(), kUnused);
+  for (const TraceSet::Member& trace : traces) {
+    for (const TraceSet::Step& step : trace.steps) new_indexes[step.path_index] = 0;
+  }
+  std::vector<std::vector<uint32_t>> directories(paths.directories().size());
+  for (uint32_t index = 0; index < paths.size(); ++index) {
+    if (new_indexes[index] != kUnused) directories[paths.GetDirectory(index)].push_back(index);
+  }
+  std::erase(directories, std::vector<uint32_t>());
+  std::ranges::sort(directories, {},
+                    [&](const auto& indexes) { return paths.GetSplitPath(indexes[0]).prefix; });
+  PathTable sorted;
+  for (std::vector<uint32_t>& indexes : directories) {
+    const auto get_name = [&](uint32_t index) { return paths.GetName(index); };
+    if (!std::ranges::is_sorted(indexes, {}, get_name)) std::ranges::sort(indexes, {}, get_name);
+    const uint32_t directory = sorted.AppendDirectory(paths.GetSplitPath(indexes[0]).prefix);
+    for (const uint32_t index : indexes) {
+      new_indexes[index] = sorted.AppendName(directory, get_name(index), paths.GetFileSize(index));
+    }
+  }
+  for (TraceSet::Member& trace : traces) {
+    for (TraceSet::Step& step : trace.steps) step.path_index = new_indexes[step.path_index];
+  }
+  return sorted;
+}
+
 // A missing read costs a job a round trip to the proxy, and a missing name only one to its mount.
-// So `visit` gets all reads before the other steps, and those are the first to exceed a limit.
-template <typename Visitor>
-void VisitReadsFirst(std::span<const Trace> traces, Visitor visit) {
+// So all reads are selected before the other steps.
+void ApplyLimits(const PathTable& paths, const TraceLimits& limits,
+                 std::span<TraceSet::Member> traces) {
+  constexpr uint32_t kRemoved = UINT32_MAX;
+  struct Total {
+    size_t step_count = 0;
+    uint64_t path_bytes = 0;
+  };
+  Total set_total;
+  std::vector<Total> trace_totals(traces.size());
+  std::vector<bool> is_path_selected(paths.size());
+  const auto try_select_step = [&](const TraceSet::Step& step, Total& trace_total) {
+    const size_t path_bytes = paths.GetSplitPath(step.path_index).size();
+    const size_t new_path_bytes = is_path_selected[step.path_index] ? 0 : path_bytes;
+    if (path_bytes > kMaxTracePathBytes || set_total.step_count == limits.set_step_count ||
+        set_total.path_bytes + new_path_bytes > limits.set_path_bytes ||
+        trace_total.step_count == limits.trace_step_count ||
+        trace_total.path_bytes + path_bytes > limits.trace_path_bytes) {
+      return false;
+    }
+    is_path_selected[step.path_index] = true;
+    set_total = {set_total.step_count + 1, set_total.path_bytes + new_path_bytes};
+    trace_total = {trace_total.step_count + 1, trace_total.path_bytes + path_bytes};
+    return true;
+  };
   for (const bool is_read : {true, false}) {
-    for (size_t trace_index = 0; trace_index < traces.size(); ++trace_index) {
-      const Profile& steps = traces[trace_index].steps;
-      for (size_t step_index = 0; step_index < steps.size(); ++step_index) {
-        if ((steps[step_index].kind == StepKind::kRead) == is_read) visit(trace_index, step_index);
+    for (size_t index = 0; index < traces.size(); ++index) {
+      for (TraceSet::Step& step : traces[index].steps) {
+        if ((step.kind == StepKind::kRead) == is_read && !try_select_step(step, trace_totals[index]))
+          step.path_index = kRemoved;
       }
     }
+  }
+  for (auto& [steps, attributes] : traces) {
+    attributes.is_truncated |= std::erase_if(steps, [](const TraceSet::Step& step) {
+                                 return step.path_index == kRemoved;
+                               }) > 0;
   }
 }
 
 }  // namespace
 
-TraceSet BuildTraceSet(std::span<const Trace> traces) {
-  traces = traces.first(std::min(traces.size(), kMaxTracesPerSet));
-  struct Selection {
-    std::vector<bool> has_step;  // By index.
-    size_t step_count = 0;
-    uint64_t path_bytes = 0;  // Of each step, as in the result of ExpandTrace.
-  };
-  std::vector<Selection> selections;
-  for (const Trace& trace : traces) selections.push_back({std::vector<bool>(trace.steps.size())});
-  TraceSet set;
-  absl::flat_hash_map<std::string_view, uint32_t> path_indexes;
+size_t TraceSet::CountSteps() const {
   size_t step_count = 0;
-  uint64_t path_bytes = 0;
-  VisitReadsFirst(traces, [&](size_t trace_index, size_t step_index) {
-    const ProfileStep& step = traces[trace_index].steps[step_index];
-    Selection& selection = selections[trace_index];
-    if (step.path.size() > kMaxTracePathBytes ||
-        selection.path_bytes + step.path.size() > kMaxProfileBytes ||
-        selection.step_count == kMaxProfileSteps || step_count == kMaxTraceSetSteps) {
-      return;
-    }
-    if (const auto found = path_indexes.find(step.path); found != path_indexes.end()) {
-      uint64_t& file_size = set.paths[found->second].file_size;
-      file_size = std::max(file_size, step.file_size);
-    } else {
-      if (path_bytes + step.path.size() > kMaxProfileBytes) return;
-      path_bytes += step.path.size();
-      path_indexes.emplace(step.path, set.paths.size());
-      set.paths.push_back({step.path, step.file_size});
-    }
-    selection.has_step[step_index] = true;
-    selection.path_bytes += step.path.size();
-    ++selection.step_count;
-    ++step_count;
-  });
-  std::ranges::sort(set.paths, {}, &TraceSet::Path::path);
-  for (uint32_t index = 0; index < set.paths.size(); ++index) {
-    path_indexes.at(set.paths[index].path) = index;
+  for (const Member& trace : traces) step_count += trace.steps.size();
+  return step_count;
+}
+
+ProfileStep TraceSet::ExpandStep(const Step& step) const {
+  return {paths.GetPath(step.path_index),
+          step.kind == StepKind::kRead ? paths.GetFileSize(step.path_index) : 0, step.offset,
+          step.length, step.kind};
+}
+
+TraceSet::Step InternStep(PathInterner& paths, const ProfileStep& step) {
+  const uint32_t path_index =
+      step.kind == StepKind::kListing
+          ? paths.InternPath({step.path.empty() ? "" : step.path + '/'}, 0)
+          : paths.InternPath(SplitPath::FromPath(step.path), step.file_size);
+  return {path_index, step.kind, step.offset, step.length};
+}
+
+TraceSet MakeTraceSet(const PathTable& paths, std::vector<TraceSet::Member> traces,
+                      const TraceLimits& limits) {
+  traces.resize(std::min(traces.size(), kMaxTracesPerSet));
+  ApplyLimits(paths, limits, traces);
+  PathTable sorted = SortUsedPaths(paths, traces);
+  return {std::move(sorted), std::move(traces)};
+}
+
+TraceSet BuildTraceSet(std::span<const Trace> traces) {
+  PathInterner paths;
+  std::vector<TraceSet::Member> members;
+  for (const auto& [steps, attributes] : traces) {
+    members.push_back({{}, attributes});
+    for (const ProfileStep& step : steps) members.back().steps.push_back(InternStep(paths, step));
   }
-  for (size_t trace_index = 0; trace_index < traces.size(); ++trace_index) {
-    const Trace& trace = traces[trace_index];
-    TraceSet::Member& member = set.traces.emplace_back(TraceSet::Member{{}, trace.attributes});
-    for (size_t step_index = 0; step_index < trace.steps.size(); ++step_index) {
-      if (!selections[trace_index].has_step[step_index]) continue;
-      const ProfileStep& step = trace.steps[step_index];
-      member.steps.push_back({path_indexes.at(step.path), step.kind, step.offset, step.length});
-    }
-  }
-  return set;
+  return MakeTraceSet(paths.table(), std::move(members));
 }
 
 Trace ExpandTrace(const TraceSet& set, size_t trace_index) {
   const TraceSet::Member& member = set.traces[trace_index];
   Trace trace{.attributes = member.attributes};
-  trace.steps.reserve(member.steps.size());
+  uint64_t path_bytes = 0;
   for (const TraceSet::Step& step : member.steps) {
-    const auto& [path, file_size] = set.paths[step.path_index];
-    trace.steps.push_back(
-        {path, step.kind == StepKind::kRead ? file_size : 0, step.offset, step.length, step.kind});
+    path_bytes += set.paths.GetSplitPath(step.path_index).size();
+    if (path_bytes > TraceLimits().set_path_bytes) {
+      trace.attributes.is_truncated = true;
+      break;
+    }
+    trace.steps.push_back(set.ExpandStep(step));
   }
   return trace;
 }

@@ -9,12 +9,14 @@
 #include <vector>
 
 #include "format/object_ref.h"
+#include "format/path_table.h"
 #include "format/profile.h"
 
 namespace zenith {
 
 inline constexpr size_t kMaxTracesPerSet = 32;
-inline constexpr size_t kMaxTraceSetSteps = 1'000'000;
+// A job of a million files also has absent names, listings and further ranges.
+inline constexpr size_t kMaxTraceSetSteps = 2'000'000;
 inline constexpr size_t kMaxTracePathBytes = 4096;
 inline constexpr size_t kMaxTracedReleases = 16'384;
 // Of an encoded report, bundle or index.
@@ -26,10 +28,15 @@ struct TraceAttributes {
   // Every step was observed on this release. Otherwise some were inferred during a replay, or
   // mapped from a predecessor.
   bool is_exact = true;
+  // The job took steps that exceeded a limit.
+  bool is_truncated = false;
+  // The ranges of mapped files are the pages that the job touched, without the kernel's read-ahead.
+  bool is_page_exact = false;
 
   friend bool operator==(const TraceAttributes&, const TraceAttributes&) = default;
 };
 
+// A trace in which each step has its own copy of its path.
 struct Trace {
   Profile steps;
   TraceAttributes attributes;
@@ -37,12 +44,8 @@ struct Trace {
   friend bool operator==(const Trace&, const Trace&) = default;
 };
 
-// Traces in a compact form, in which each path is stored once.
+// Traces per directory: which of its names each trace looks up, finds absent or reads, and when.
 struct TraceSet {
-  struct Path {
-    std::string path;
-    uint64_t file_size = 0;
-  };
   struct Step {
     uint32_t path_index = 0;
     StepKind kind = StepKind::kRead;
@@ -54,15 +57,30 @@ struct TraceSet {
     TraceAttributes attributes;
   };
 
-  std::vector<Path> paths;  // In strictly ascending byte order.
+  size_t CountSteps() const;
+  ProfileStep ExpandStep(const Step& step) const;
+
+  PathTable paths;  // Sorted. The path of a listing, and no other, has an empty name.
   std::vector<Member> traces;
 };
 
-// Leaves out the last traces and steps that would exceed a limit, but keeps reads in preference to
-// names. A path that has several file sizes gets the largest.
-TraceSet BuildTraceSet(std::span<const Trace> traces);
+struct TraceLimits {
+  size_t set_step_count = kMaxTraceSetSteps;
+  uint64_t set_path_bytes = 192 * kMiB;  // Of all distinct paths, with their prefixes.
+  size_t trace_step_count = kMaxTraceSetSteps;
+  uint64_t trace_path_bytes = UINT64_MAX;  // Of the path of each step.
+};
 
-// The inverse of BuildTraceSet. Each result is within the limits of a profile.
+TraceSet::Step InternStep(PathInterner& paths, const ProfileStep& step);
+
+// Returns the first kMaxTracesPerSet of `traces`, with those of `paths` that they use. `paths` need
+// not be sorted. The last steps that exceed `limits` are left out, names before reads, and their
+// traces are marked as truncated.
+TraceSet MakeTraceSet(const PathTable& paths, std::vector<TraceSet::Member> traces,
+                      const TraceLimits& limits = {});
+
+// These two convert between the forms.
+TraceSet BuildTraceSet(std::span<const Trace> traces);
 Trace ExpandTrace(const TraceSet& set, size_t trace_index);
 
 // What one job touched. Paths start at the repository's root, without a leading slash.
@@ -93,9 +111,10 @@ struct TraceIndexEntry {
 // The releases that have traces. One may lie inside another.
 using TraceIndex = std::vector<TraceIndexEntry>;
 
-// The caller compares the size of each result with kMaxTraceMessageBytes.
+// These two truncate the traces if the result would exceed kMaxTraceMessageBytes.
 std::string EncodeTraceReport(const TraceReport& report);
 std::string EncodeTraceBundle(const TraceBundle& bundle);
+// The caller compares the size of the result with kMaxTraceMessageBytes.
 std::string EncodeTraceIndex(const TraceIndex& index);
 
 // These return kInvalidArgument for input that is malformed or exceeds a limit.

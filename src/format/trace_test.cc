@@ -1,6 +1,11 @@
 #include "format/trace.h"
 
+#include <random>
+
+#include "base/compression.h"
+#include "base/testing/golden.h"
 #include "base/testing/status_matchers.h"
+#include "format/trace_set_codec.h"
 
 namespace zenith {
 namespace {
@@ -47,23 +52,83 @@ TEST(TraceTest, RefusesEveryTruncationAndOtherMessages) {
 TEST(TraceTest, RefusesInvalidPathsAndRanges) {
   for (const ProfileStep& step : Profile{
            {"/a", 1, 0, 1}, {"a/../b", 1, 0, 1}, {"", 1, 0, 1}, {"a", 1, 1, 0}, {"a", 4, 2, 3}}) {
-    EXPECT_FALSE(DecodeTraceReport(EncodeTraceReport({1, kObject, {{step}}})).ok()) << step.path;
+    for (const bool needs_version2 : {false, true}) {
+      const Trace trace{{step}, {.is_page_exact = needs_version2}};
+      EXPECT_FALSE(DecodeTraceBundle(EncodeTraceBundle({BuildTraceSet({{trace}})})).ok()) << step.path;
+    }
   }
 }
 
-TEST(TraceTest, EncodingStaysWithinTheLimits) {
-  const Trace trace{Profile(kMaxProfileSteps + 1, {"a", 1, 0, 1})};
-  EXPECT_EQ(DecodeTraceReport(EncodeTraceReport({1, kObject, trace})).value().trace.steps.size(),
-            kMaxProfileSteps);
+// Releases up to 0.4.0 decompress all that follows the header, which skips version 2.
+TraceSet DecodeVersion1(std::string_view bundle) {
+  ByteReader header(bundle.substr(5));
+  const uint64_t content_size = header.ReadVarint();
+  const std::string content =
+      Decompress(header.ReadBytes(header.remaining_size()), content_size).value();
+  ByteReader reader(content);
+  return ReadVersion1TraceSet(reader);
+}
+
+// Reads `file_count` files in directories of 20, and probes for one name per four files.
+TraceSet MakeLargeSet(size_t file_count, size_t random_name_bytes) {
+  std::mt19937 random(1);
+  PathInterner paths;
+  TraceSet::Member trace;
+  for (size_t index = 0; index < file_count; ++index) {
+    std::string path = fmt::format("package-{}/lib/module-{}/", index / 2000, index / 20);
+    for (size_t count = 0; count < random_name_bytes; ++count) path += static_cast<char>('a' + random() % 26);
+    if (index % 4 == 0) trace.steps.push_back(InternStep(paths, {.path = path + ".gch", .kind = StepKind::kAbsent}));
+    const uint64_t size = 1 + random() % 16'000;
+    trace.steps.push_back(InternStep(paths, {path, size, 0, size}));
+  }
+  return MakeTraceSet(paths.table(), {trace});
+}
+
+TEST(TraceTest, DecodesTheGoldenBundleOfVersion2) {
+  std::vector<Trace> traces = kTraces;
+  traces[0].attributes.is_truncated = traces[1].attributes.is_page_exact = true;
+  const std::string bytes =
+      LoadGoldenFile("trace_store_bundle.v2", EncodeTraceBundle({BuildTraceSet(traces), {kObject}}));
+  const TraceBundle bundle = DecodeTraceBundle(bytes).value();
+  EXPECT_EQ(bundle.catalogs, std::vector{kObject});
+  for (size_t index = 0; index < traces.size(); ++index) {
+    EXPECT_EQ(ExpandTrace(bundle.set, index), traces[index]);
+    EXPECT_EQ(ExpandTrace(DecodeVersion1(bytes), index), kTraces[index]);
+  }
+}
+
+TEST(TraceTest, AMillionFilesFit) {
+  const TraceSet set = DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(1'000'000, 4)})).value().set;
+  EXPECT_EQ(set.CountSteps(), 1'250'000);
+  EXPECT_FALSE(set.traces[0].attributes.is_truncated);
+}
+
+TEST(TraceTest, Version1KeepsAllReadsOfATraceThatExceedsItsLimit) {
+  const std::string bytes = EncodeTraceBundle({MakeLargeSet(240'000, 4)});
+  EXPECT_EQ(DecodeTraceBundle(bytes).value().set.CountSteps(), 300'000);
+  const std::vector<TraceSet::Step> steps = DecodeVersion1(bytes).traces.at(0).steps;
+  EXPECT_EQ(steps.size(), kMaxProfileSteps);
+  EXPECT_EQ(std::ranges::count(steps, StepKind::kRead, &TraceSet::Step::kind), 240'000);
+}
+
+TEST(TraceTest, TruncatesATraceThatExceedsTheSizeOfAMessage) {
+  const TraceSet set = DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(80'000, 200)})).value().set;
+  EXPECT_GT(set.CountSteps(), 50'000);
+  EXPECT_TRUE(set.traces[0].attributes.is_truncated);
 }
 
 TEST(TraceTest, NamesYieldToReadsAtTheLimit) {
-  Trace trace{Profile(kMaxProfileSteps - 1, {.path = "absent", .kind = StepKind::kAbsent})};
+  PathInterner paths;
+  TraceSet::Member trace;
+  trace.steps.resize(kMaxTraceSetSteps - 1, InternStep(paths, {.path = "absent", .kind = StepKind::kAbsent}));
   const Profile reads = {{"a", 1, 0, 1}, {"b", 1, 0, 1}, {"c", 1, 0, 1}};
-  trace.steps.insert(trace.steps.end(), reads.begin(), reads.end());
-  const Profile steps = ExpandTrace(BuildTraceSet({{trace}}), 0).steps;
-  ASSERT_EQ(steps.size(), kMaxProfileSteps);
-  EXPECT_EQ(Profile(steps.end() - 3, steps.end()), reads);
+  for (const ProfileStep& read : reads) trace.steps.push_back(InternStep(paths, read));
+  const TraceSet set = MakeTraceSet(paths.table(), {trace});
+  ASSERT_EQ(set.CountSteps(), kMaxTraceSetSteps);
+  EXPECT_TRUE(set.traces[0].attributes.is_truncated);
+  for (size_t index = kMaxTraceSetSteps - reads.size(); const ProfileStep& read : reads) {
+    EXPECT_EQ(set.ExpandStep(set.traces[0].steps[index++]), read);
+  }
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
     for (const TraceSet::Step& step : steps) {
       std::optional<EntryPtr>& entry = entries[step.path_index];
       if (!entry) {
-        ZENITH_ASSIGN_OR_RETURN(entry, lookup.FindEntry(bundle.set.paths[step.path_index].path));
+        ZENITH_ASSIGN_OR_RETURN(entry, lookup.FindEntry(bundle.set.paths.GetPath(step.path_index)));
       }
       if (step.kind == StepKind::kListing && IsDirectory(entry->get())) {
         ZENITH_RETURN_IF_ERROR(reader.ListDirectory(

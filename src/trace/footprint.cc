@@ -14,7 +14,7 @@ Footprint::Footprint(const Profile& steps, uint64_t region_bytes) {
     const uint64_t path_hash = absl::HashOf(step.path);
     const uint64_t last_index = (step.offset + step.length - 1) / region_bytes;
     for (uint64_t index = step.offset / region_bytes;
-         index <= last_index && regions_.size() < kMaxProfileSteps; ++index) {
+         index <= last_index && regions_.size() < kMaxTraceSetSteps; ++index) {
       regions_.push_back(MixBits(path_hash + index));
     }
   }

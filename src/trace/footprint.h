@@ -4,12 +4,12 @@
 #include <cstdint>
 #include <vector>
 
-#include "format/profile.h"
+#include "format/trace.h"
 
 namespace zenith {
 
 // A set of regions of files. Each region costs a cold worker about one request. Metadata steps are
-// ignored, because the kernel's caches hide them at random. Takes 8 bytes per region, at most 2 MiB
+// ignored, because the kernel's caches hide them at random. Takes 8 bytes per region, at most 16 MB
 // for one trace.
 class Footprint {
  public:

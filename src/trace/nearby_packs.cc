@@ -81,10 +81,13 @@ class PackPredictor {
 
   // Visits the directories with traced files before the others.
   Status VisitFiles(const Entry& release) {
-    absl::flat_hash_set<std::string_view> traced_paths;
-    for (const auto& [file_path, file_size] : bundle_.set.paths) {
+    const PathTable& paths = bundle_.set.paths;
+    absl::flat_hash_set<std::string> traced_paths;
+    for (uint32_t index = 0; index < paths.size(); ++index) {
+      if (paths.GetFileSize(index) == 0) continue;
+      const std::string file_path = paths.GetPath(index);
       std::string_view path = file_path;
-      while (file_size > 0 && traced_paths.insert(path).second) path = GetDirectoryPath(path);
+      while (traced_paths.emplace(path).second) path = GetDirectoryPath(path);
     }
     size_t entry_count = 0;
     std::deque pending = {&directories_.emplace_back(VisitedDirectory{"", release})};
@@ -128,11 +131,11 @@ class PackPredictor {
     absl::flat_hash_set<std::pair<uint32_t, uint64_t>> visited;
     for (const auto& [steps, attributes] : bundle_.set.traces) {
       for (const auto& [path_index, kind, offset, length] : steps) {
-        const auto& [path, file_size] = bundle_.set.paths[path_index];
+        const uint64_t file_size = bundle_.set.paths.GetFileSize(path_index);
         if (attributes.is_exact || kind != StepKind::kRead) continue;
         for (const uint64_t adjacent : {offset - 1, offset + length}) {
           if (adjacent >= file_size || !visited.emplace(path_index, adjacent).second) continue;
-          ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, lookup.FindEntry(path));
+          ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, lookup.FindEntry(bundle_.set.paths.GetPath(path_index)));
           if (file == nullptr) continue;
           ZENITH_ASSIGN_OR_RETURN(const auto extents, reader_.GetExtents(*file, adjacent, 1));
           if (!extents.empty() && extents[0].extent.block)

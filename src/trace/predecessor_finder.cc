@@ -54,13 +54,14 @@ std::shared_ptr<const PredecessorFinder::Sample> PredecessorFinder::LoadSample(
   const StatusOr<std::string> bytes = LoadVerifiedObject(load_bundle_, bundle);
   const StatusOr<TraceBundle> decoded = bytes.ok() ? DecodeTraceBundle(*bytes) : bytes.status();
   if (!decoded.ok()) return sample;
-  std::vector<const std::string*> files;
-  for (const TraceSet::Path& path : decoded->set.paths) {
-    if (path.file_size > 0) files.push_back(&path.path);
+  const PathTable& paths = decoded->set.paths;
+  std::vector<uint32_t> files;
+  for (uint32_t index = 0; index < paths.size(); ++index) {
+    if (paths.GetFileSize(index) > 0) files.push_back(index);
   }
   const size_t sample_size = std::min(files.size(), kPredecessorSampleSize);
   for (size_t index = 0; index < sample_size; ++index) {
-    sample->file_paths.push_back(*files[index * files.size() / sample_size]);
+    sample->file_paths.push_back(paths.GetPath(files[index * files.size() / sample_size]));
   }
   for (const auto& [steps, attributes] : decoded->set.traces) {
     sample->last_report_unix_seconds =

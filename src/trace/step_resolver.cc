@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "trace/trace_model.h"
-
 namespace zenith {
 namespace {
 
@@ -11,14 +9,16 @@ constexpr size_t kMaxProfilesPerRelease = 16;
 
 // Scales a range to the size of the rebuilt `file`, and extends it to whole extents. Pages move in
 // a rebuild, and a read fetches a whole extent anyway.
-Status ScaleRange(const TreeReader& reader, const Entry& file, ProfileStep& step) {
-  const uint64_t begin = ScaleOffset(step.offset, step.file_size, file.size);
-  const uint64_t end = ScaleOffset(step.offset + step.length, step.file_size, file.size);
-  const uint64_t length = std::clamp<uint64_t>(end - begin, 1, TraceModel::kMaxBytesPerTrace);
-  ZENITH_ASSIGN_OR_RETURN(const auto extents, reader.GetExtents(file, begin, length));
-  step.file_size = file.size;
-  step.offset = extents.front().file_offset;
-  step.length = extents.back().file_offset + extents.back().extent.length - step.offset;
+Status ScaleRange(const TreeReader& reader, const Entry& file, uint64_t old_size, uint64_t& offset,
+                  uint64_t& length) {
+  if (file.size == old_size) return OkStatus();
+  const uint64_t begin = ScaleOffset(offset, old_size, file.size);
+  const uint64_t end = ScaleOffset(offset + length, old_size, file.size);
+  ZENITH_ASSIGN_OR_RETURN(
+      const auto extents,
+      reader.GetExtents(file, begin, std::clamp<uint64_t>(end - begin, 1, TraceModel::kMaxBytesPerTrace)));
+  offset = extents.front().file_offset;
+  length = extents.back().file_offset + extents.back().extent.length - offset;
   return OkStatus();
 }
 
@@ -47,62 +47,91 @@ StatusOr<std::vector<Entry>> ListProfiles(const TreeReader& reader, const Entry&
   return profiles;
 }
 
-StatusOr<StepResolver::Directory> StepResolver::FindDirectory(const TreeReader& reader,
-                                                              const std::string& prefix) {
-  if (const Directory* cached = directories_.Find(prefix)) return *cached;
+StatusOr<ResolvedDirectory> StepResolver::FindDirectory(const TreeReader& reader,
+                                                        std::string_view prefix) {
+  const std::optional<std::string> path = JoinStepPath(release_, prefix);
+  if (!path) return ResolvedDirectory();
+  if (const ResolvedDirectory* cached = directories_.Find(*path)) return *cached;
   if (root_ == nullptr) {
     ZENITH_ASSIGN_OR_RETURN(root_, reader.LoadRoot(root_catalog_));
   }
-  Directory directory{.entry = root_};
-  for (const std::string_view name : SplitText(prefix, '/')) {
-    if (name.empty() || directory.entry == nullptr) break;
+  ResolvedDirectory result{.directory = root_};
+  for (const std::string_view name : SplitText(*path, '/')) {
+    if (name.empty() || result.directory == nullptr) break;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr child,
-                            names_.FindChild(reader, *directory.entry, name, false));
-    directory.entry = child != nullptr && child->is_directory() ? child : nullptr;
-    if (directory.entry != nullptr) directory.prefix.append(child->name).push_back('/');
+                            names_.FindChild(reader, *result.directory, name, false));
+    result.directory = IsDirectory(child.get()) ? child : nullptr;
+    if (result.directory != nullptr) result.prefix.append(child->name).push_back('/');
   }
-  directories_.Insert(prefix, directory);
-  return directory;
+  directories_.Insert(*path, result);
+  return result;
+}
+
+StatusOr<bool> StepResolver::ResolveName(const TreeReader& reader, const EntryPtr& directory,
+                                         std::string_view name, ResolvedUnit& unit) {
+  if (unit.kind == StepKind::kListing) {
+    unit.entry = directory;
+  } else if (unit.kind == StepKind::kAbsent) {
+    ZENITH_ASSIGN_OR_RETURN(unit.entry, reader.LookUp(*directory, name));
+    if (unit.entry == nullptr) return true;
+    unit.kind = StepKind::kLookup;
+  } else {
+    ZENITH_ASSIGN_OR_RETURN(
+        unit.entry, names_.FindChild(reader, *directory, name, unit.kind != StepKind::kRead));
+  }
+  return unit.entry != nullptr &&
+         (unit.kind != StepKind::kRead || (unit.entry->is_file() && unit.entry->size > 0));
+}
+
+StatusOr<ResolvedDirectory> StepResolver::ResolveUnits(const TreeReader& reader,
+                                                       const TraceModel& model,
+                                                       std::span<const uint32_t> units) {
+  const std::string_view prefix = model.directories()[model.GetDirectory(units.front())].prefix;
+  ZENITH_ASSIGN_OR_RETURN(ResolvedDirectory result, FindDirectory(reader, prefix));
+  if (result.directory == nullptr) return result;
+  const auto resolve_unit = [&](uint32_t index) -> Status {
+    const auto& [offset, length, path_index, traces, kind] = model.units()[index];
+    ResolvedUnit unit{index, kind, nullptr, offset, length};
+    ZENITH_ASSIGN_OR_RETURN(const bool is_found, ResolveName(reader, result.directory,
+                                                             model.paths().GetName(path_index), unit));
+    if (!is_found) return OkStatus();
+    if (kind == StepKind::kRead) {
+      ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *unit.entry, model.paths().GetFileSize(path_index),
+                                        unit.offset, unit.length));
+    }
+    result.units.push_back(std::move(unit));
+    return OkStatus();
+  };
+  Status status;
+  for (const uint32_t unit : units) status.Update(resolve_unit(unit));
+  if (!status.ok()) return status;
+  return result;
 }
 
 StatusOr<std::optional<ResolvedStep>> StepResolver::Resolve(const TreeReader& reader,
                                                             const ProfileStep& step) {
   ZENITH_ASSIGN_OR_RETURN(std::optional<ResolvedStep> result, ResolvePath(reader, step));
-  if (result && step.kind == StepKind::kRead && result->entry->size != step.file_size) {
-    ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *result->entry, result->step));
+  if (result && step.kind == StepKind::kRead) {
+    auto& [found, entry] = *result;
+    ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *entry, step.file_size, found.offset, found.length));
+    found.file_size = entry->size;
   }
   return result;
 }
 
 StatusOr<std::optional<ResolvedStep>> StepResolver::ResolvePath(const TreeReader& reader,
                                                                 const ProfileStep& step) {
-  std::optional<std::string> path = JoinStepPath(release_, step.path);
-  if (!path) return std::nullopt;
-  if (step.kind == StepKind::kListing) path->push_back('/');
-  const size_t name_index = path->rfind('/') + 1;
-  ZENITH_ASSIGN_OR_RETURN(Directory directory, FindDirectory(reader, path->substr(0, name_index)));
-  if (directory.entry == nullptr) return std::nullopt;
-  if (step.kind == StepKind::kListing) {
-    if (!directory.prefix.empty()) directory.prefix.pop_back();
-    return ResolvedStep{{.path = std::move(directory.prefix), .kind = step.kind}, directory.entry};
-  }
-
-  const std::string name = path->substr(name_index);
-  ZENITH_ASSIGN_OR_RETURN(
-      const EntryPtr entry,
-      step.kind == StepKind::kAbsent
-          ? reader.LookUp(*directory.entry, name)
-          : names_.FindChild(reader, *directory.entry, name, step.kind != StepKind::kRead));
-  if (entry == nullptr && step.kind != StepKind::kAbsent) return std::nullopt;
-  ResolvedStep result{{directory.prefix + (entry == nullptr ? name : entry->name), step.file_size,
-                       step.offset, step.length, step.kind},
-                      entry};
-  if (step.kind != StepKind::kRead) {
-    if (entry != nullptr) result.step.kind = StepKind::kLookup;
-    return result;
-  }
-  if (!entry->is_file() || entry->size == 0) return std::nullopt;
-  return result;
+  const bool is_listing = step.kind == StepKind::kListing;
+  SplitPath path = is_listing ? SplitPath{step.path} : SplitPath::FromPath(step.path);
+  ZENITH_ASSIGN_OR_RETURN(const ResolvedDirectory parent, FindDirectory(reader, path.prefix));
+  if (parent.directory == nullptr) return std::nullopt;
+  ResolvedUnit unit{.kind = step.kind};
+  ZENITH_ASSIGN_OR_RETURN(const bool is_found, ResolveName(reader, parent.directory, path.name, unit));
+  if (!is_found) return std::nullopt;
+  path.prefix = parent.prefix;
+  if (unit.entry != nullptr && !is_listing) path.name = unit.entry->name;
+  return ResolvedStep{{path.ToString(), step.file_size, step.offset, step.length, unit.kind},
+                      unit.entry};
 }
 
 }  // namespace zenith

@@ -70,7 +70,7 @@ class TraceMapper {
       for (const StepKind kind :
            {StepKind::kRead, StepKind::kLookup, StepKind::kAbsent, StepKind::kListing}) {
         uint32_t& index = get_index({path_index, kind});
-        if (index != kNoPath) index = AddPath(set.paths[path_index], kind);
+        if (index != kNoPath) index = AddPath(set.paths, path_index, kind);
       }
     }
     for (const TraceSet::Member& trace : set.traces) {
@@ -80,11 +80,12 @@ class TraceMapper {
     }
   }
 
-  uint32_t AddPath(const TraceSet::Path& path, StepKind kind) {
-    const uint64_t size = kind == StepKind::kRead ? path.file_size : 0;
-    const auto [found, is_new] = path_indexes_.try_emplace({path.path, kind, size}, paths_.size());
+  uint32_t AddPath(const PathTable& paths, uint32_t index, StepKind kind) {
+    const uint64_t size = kind == StepKind::kRead ? paths.GetFileSize(index) : 0;
+    const auto [prefix, name] = paths.GetSplitPath(index);
+    const auto [found, is_new] = path_indexes_.try_emplace({prefix, name, kind, size}, paths_.size());
     if (is_new) {
-      paths_.push_back({.old_path = path.path, .kind = kind, .old_size = size});
+      paths_.push_back({.old_path = paths.GetPath(index), .kind = kind, .old_size = size});
       states_.emplace_back();
     }
     return found->second;
@@ -98,7 +99,7 @@ class TraceMapper {
     if (predecessor) old_resolver.emplace(predecessor->root, predecessor->path);
     for (; index < end_index; ++index) {
       MappedPath& path = paths_[index];
-      const ProfileStep step{.path = std::string(path.old_path), .kind = path.kind};
+      const ProfileStep step{.path = path.old_path, .kind = path.kind};
       ZENITH_ASSIGN_OR_RETURN(auto resolved, resolver.ResolvePath(reader, step));
       if (!resolved) continue;
       states_[index].is_resolved = true;
@@ -190,9 +191,9 @@ class TraceMapper {
 
   const MappingContext& context_;
   MappedTraceSet result_;
-  std::vector<MappedPath>& paths_ = result_.paths;
+  std::deque<MappedPath>& paths_ = result_.paths;
   std::vector<PathState> states_;  // By index in paths_.
-  absl::flat_hash_map<std::tuple<std::string_view, StepKind, uint64_t>, uint32_t> path_indexes_;
+  absl::flat_hash_map<std::tuple<std::string_view, std::string_view, StepKind, uint64_t>, uint32_t> path_indexes_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 // one mapping adds is in the input of the next.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <span>
@@ -39,7 +40,7 @@ struct MappingContext {
 struct MappedPath {
   bool IsRebuilt() const { return old_size != size; }
 
-  std::string_view old_path;  // In the traces; empty for an added file.
+  std::string old_path;  // In the traces; empty for an added file.
   std::string path;           // From the root.
   StepKind kind = StepKind::kRead;
   uint64_t old_size = 0;
@@ -49,7 +50,8 @@ struct MappedPath {
 };
 
 struct MappedTraceSet {
-  std::vector<MappedPath> paths;  // In no order. A path can occur several times.
+  // In no order. A path can occur several times. Appending keeps views of them valid.
+  std::deque<MappedPath> paths;
   // One per input trace. A trace whose steps change is no longer exact, and one that hardly fits
   // the release has no steps.
   std::vector<TraceSet::Member> traces;
@@ -57,7 +59,7 @@ struct MappedTraceSet {
 };
 
 // Replaces names as StepResolver does, moves the ranges of each file whose size has changed, and
-// adds the new files that the jobs will probably read. The result refers to `sets`.
+// adds the new files that the jobs will probably read.
 StatusOr<MappedTraceSet> MapTraces(const MappingContext& context, std::span<const TraceSet> sets);
 
 // Returns the traces of `mapped` without their steps outside `release`, and relative to it.

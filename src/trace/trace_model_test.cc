@@ -31,13 +31,30 @@ TEST(TraceModelTest, CutsOverlappingRangesIntoUnitsWithTheirTraces) {
   EXPECT_EQ(model.GetPosition(1, 3), 2);
   EXPECT_EQ(model.FindUnits({1, StepKind::kRead, kPage, 2 * kPage}), std::pair(1U, 3U));
   EXPECT_EQ(model.FindUnits({1, StepKind::kRead, 4 * kPage, kPage}), std::pair(4U, 4U));
-  EXPECT_EQ(model.FindPath("c"), std::nullopt);
+  EXPECT_EQ(model.paths().FindPath({"", "c"}), std::nullopt);
+}
+
+TEST(TraceModelTest, KeepsTheUnitsOfEachDirectoryAndSubtreeTogether) {
+  const ProfileStep listing{.path = "a", .kind = StepKind::kListing};
+  const TraceModel model =
+      BuildModel({{{{"a/z", 1, 0, 1}, {"a/m/x", 1, 0, 1}, {"a-b/x", 1, 0, 1}, {"z", 1, 0, 1}}},
+                  {{{"a/b", 1, 0, 1}, listing}}});
+  std::vector<std::string> paths;
+  for (uint32_t unit = 0; unit < model.units().size(); ++unit) {
+    paths.push_back(model.GetStep(unit).path);
+  }
+  EXPECT_THAT(paths, testing::ElementsAre("z", "a-b/x", "a", "a/b", "a/z", "a/m/x"));
+  const TracedDirectory& directory = model.directories()[model.paths().FindDirectory("a/").value()];
+  EXPECT_EQ(std::tuple(directory.first_unit, directory.end_unit, directory.traces),
+            std::tuple(2, 5, 3));
+  EXPECT_EQ(model.FindSubtreeUnits("a/"), std::pair(2U, 6U));
 }
 
 TEST(TraceModelTest, BoundsTheUnitsOfHugeRanges) {
   const uint64_t size = uint64_t{1} << 62;
   const TraceModel model = BuildModel({{{{"a", size, 0, size}, {"b", size, 0, size}}}});
   EXPECT_EQ(model.units().size(), TraceModel::kMaxBytesPerTrace / TraceModel::kMaxUnitBytes);
+  EXPECT_TRUE(model.GetAttributes(0).is_truncated);
 }
 
 }  // namespace

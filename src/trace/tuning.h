@@ -80,8 +80,8 @@ inline constexpr double kFirstReportWeight = 10 / kRecencyPeriodsPerLifetime;
 // A trace with few reports is probably an earlier version of a newer one that is this similar.
 inline constexpr uint32_t kMaxSupersededReportCount = 3;
 inline constexpr double kMinSupersedingSimilarity = 0.6;
-// Bounds the memory of the position tables.
-inline constexpr uint64_t kMaxUnitsTimesTraces = 24'000'000;
+// Bounds the memory of a model: the sum of the numbers of units that each trace holds.
+inline constexpr uint64_t kMaxPositionCount = 5'000'000;
 // A smaller unit costs about as much CPU time as this.
 inline constexpr uint64_t kMinUnitCostBytes = 8 * kKiB;
 
@@ -169,5 +169,6 @@ inline constexpr int kMaxAdmissionsPerJob = 4;
 // Reports that are this similar share a rate limit. Each report is compared with every group.
 inline constexpr double kMinGroupSimilarity = 0.98;
 inline constexpr size_t kMaxReportGroupCount = 64;
+inline constexpr size_t kGroupSketchSize = 4096;
 
 }  // namespace zenith::trace_tuning

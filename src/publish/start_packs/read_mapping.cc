@@ -9,10 +9,10 @@ namespace {
 
 // Returns the size of the smallest directory that holds the release and the sorted `paths`.
 StatusOr<uint64_t> GetReleaseBytes(const MappingContext& context,
-                                   std::span<const TraceSet::Path> paths) {
-  if (paths.empty()) return 0;
+                                   const PathTable& paths) {
+  if (paths.size() == 0) return 0;
   ZENITH_ASSIGN_OR_RETURN(TreePath directory, ParseTreePath(context.release.path));
-  for (const std::string& text : {paths.front().path, paths.back().path}) {
+  for (const std::string& text : {paths.GetPath(0), paths.GetPath(paths.size() - 1)}) {
     ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(text));
     while (!HasPathPrefix(path, directory)) directory.pop_back();
   }
@@ -23,7 +23,7 @@ StatusOr<uint64_t> GetReleaseBytes(const MappingContext& context,
 
 // Appends the distinct paths that the traces of `mapped` read to `paths` and `histories`, in
 // ascending order. Returns the new index of each of `mapped.paths`.
-std::vector<uint32_t> SortPaths(const MappedTraceSet& mapped, std::vector<TraceSet::Path>& paths,
+std::vector<uint32_t> SortPaths(const MappedTraceSet& mapped, PathTable& paths,
                                 std::vector<FileHistory>& histories) {
   std::vector<uint32_t> new_indexes(mapped.paths.size());
   std::vector<uint32_t> order;
@@ -32,13 +32,18 @@ std::vector<uint32_t> SortPaths(const MappedTraceSet& mapped, std::vector<TraceS
       if (std::exchange(new_indexes[step.path_index], 1) == 0) order.push_back(step.path_index);
     }
   }
-  std::ranges::stable_sort(
-      order, {}, [&](uint32_t index) -> std::string_view { return mapped.paths[index].path; });
+  const auto get_key = [&](uint32_t index) {
+    const auto [prefix, name] = SplitPath::FromPath(mapped.paths[index].path);
+    return std::pair(prefix, name);
+  };
+  std::ranges::stable_sort(order, {}, get_key);
   for (const uint32_t index : order) {
-    const MappedPath& file = mapped.paths[index];
-    if (paths.empty() || paths.back().path != file.path) {
-      paths.push_back({file.path, file.size});
-      histories.push_back({file.predecessor});
+    const auto [prefix, name] = get_key(index);
+    const bool is_new_directory = paths.size() == 0 || paths.directories().back().prefix != prefix;
+    if (is_new_directory) paths.AppendDirectory(prefix);
+    if (is_new_directory || paths.GetName(paths.size() - 1) != name) {
+      paths.AppendName(paths.directories().size() - 1, name, mapped.paths[index].size);
+      histories.push_back({mapped.paths[index].predecessor});
     }
     new_indexes[index] = paths.size() - 1;
   }

@@ -62,7 +62,7 @@ StatusOr<TracedFiles> StartPackBuilder::BuildStartPacks(const PathChange& change
   const std::string prefix = FormatTreePath(change.path).substr(1);
   for (const MappedTraces& traces : releases_) {
     for (const TraceUnit& unit : traces.model.units()) {
-      const std::string& path = traces.model.paths()[unit.path_index].path;
+      const std::string path = traces.model.paths().GetPath(unit.path_index);
       if (path.starts_with(prefix)) files.try_emplace(files.end(), path);
     }
   }
@@ -75,8 +75,8 @@ StatusOr<TracedFiles> StartPackBuilder::BuildStartPacks(const PathChange& change
   absl::flat_hash_set<const TracedFile*> assigned_files;
   for (const MappedTraces& traces : releases_) {
     std::vector<TracedFile*> release_files;
-    for (const TraceSet::Path& path : traces.model.paths()) {
-      const auto found = files.find(path.path);
+    for (uint32_t index = 0; index < traces.model.paths().size(); ++index) {
+      const auto found = files.find(traces.model.paths().GetPath(index));
       const bool is_owner = found != files.end() && !found->second.pieces.empty() &&
                             assigned_files.insert(&found->second).second;
       release_files.push_back(is_owner ? &found->second : nullptr);

@@ -1,10 +1,11 @@
 #include "worker/prefetch/trace/chunk_resolver.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "trace/path_lookup.h"
 #include "trace/step_resolver.h"
 #include "worker/content/load_context.h"
-#include "worker/prefetch/heuristics/tree_walk.h"
 
 namespace zenith {
 namespace {
@@ -25,7 +26,7 @@ bool IsFileReadWhole(const TraceModel& model, uint32_t unit) {
   constexpr uint32_t kMaxComparedUnits = 64;
   const uint32_t path_index = model.units()[unit].path_index;
   const auto [index, end_index] = model.FindPathUnits(path_index);
-  if (model.GetCostBytes(index, end_index) < model.paths()[path_index].file_size) return false;
+  if (model.GetCostBytes(index, end_index) < model.paths().GetFileSize(path_index)) return false;
   TraceMask traces = model.GetReaders(path_index);
   for (const TraceUnit& item :
        std::span(model.units()).subspan(index, std::min(end_index - index, kMaxComparedUnits))) {
@@ -49,47 +50,52 @@ void AddUntracedFiles(const TreeReader& reader, const ReadPattern& pattern, Dire
   reader.ListDirectory(*group.entry, 0, add_file).IgnoreError();
 }
 
+// The groups are in the order of their first units.
+std::vector<std::vector<uint32_t>> GroupByDirectory(const TraceModel& model,
+                                                    std::span<const uint32_t> units) {
+  std::vector<std::vector<uint32_t>> groups;
+  absl::flat_hash_map<uint32_t, size_t> indexes;
+  for (const uint32_t unit : units) {
+    const auto [found, is_new] = indexes.try_emplace(model.GetDirectory(unit), groups.size());
+    if (is_new) groups.emplace_back();
+    groups[found->second].push_back(unit);
+  }
+  return groups;
+}
+
+DirectorySteps MakeSteps(const ChunkOptions& options, ResolvedDirectory resolved) {
+  const TraceModel& model = options.traces->model;
+  DirectorySteps group{std::make_shared<const PrefetchDirectory>(
+                           PrefetchDirectory{std::string(GetDirectoryPath(resolved.prefix)),
+                                             resolved.directory->listing->name_count()}),
+                       resolved.directory};
+  for (auto& [unit, kind, entry, offset, length] : resolved.units) {
+    if (kind == StepKind::kListing) {
+      group.steps.push_back({Kind::kListing, group.directory});
+    } else if (kind == StepKind::kRead && options.has_content) {
+      group.steps.push_back({Kind::kRange, group.directory, std::move(entry), offset, length,
+                             IsFileReadWhole(model, unit), unit});
+    } else {
+      const std::string_view name = entry ? "" : model.paths().GetName(model.units()[unit].path_index);
+      group.steps.push_back(
+          {.directory = group.directory, .entry = std::move(entry), .absent_name = std::string(name)});
+    }
+  }
+  return group;
+}
+
 }  // namespace
 
 std::vector<PrefetchStep> ResolveChunk(const TreeReader& reader, const ChunkOptions& options,
                                        std::vector<uint32_t>& units) {
   const TraceModel& model = options.traces->model;
   StepResolver resolver(options.root, options.traces->release);
-  std::vector<DirectorySteps> groups;
-  absl::flat_hash_map<std::string, size_t> indexes_by_path;
-  std::erase_if(units, [&](uint32_t unit) {
-    auto resolved = resolver.Resolve(reader, model.GetStep(unit));
-    if (!resolved.ok()) return !IsPending(resolved.status());
-    if (!*resolved) return true;
-    auto& [step, entry] = **resolved;
-    if (step.kind == StepKind::kListing) step.path.push_back('/');
-    const size_t name_index = step.path.rfind('/') + 1;
-    const std::string_view path(step.path.data(), std::max<size_t>(name_index, 1) - 1);
-    const auto [found, is_new] = indexes_by_path.try_emplace(std::string(path), groups.size());
-    if (is_new) {
-      EntryPtr directory =
-          FindEntry(reader, options.root, ParseTreePath(path).value_or(TreePath()));
-      const uint64_t name_count =
-          IsDirectory(directory.get()) ? directory->listing->name_count() : 0;
-      groups.push_back({std::make_shared<const PrefetchDirectory>(
-                            PrefetchDirectory{std::string(path), name_count}),
-                        std::move(directory)});
-    }
-    DirectorySteps& group = groups[found->second];
-    if (step.kind == StepKind::kListing) {
-      group.steps.push_back({Kind::kListing, group.directory});
-    } else if (step.kind == StepKind::kRead && options.has_content) {
-      group.steps.push_back({Kind::kRange, group.directory, std::move(entry), step.offset,
-                             step.length, IsFileReadWhole(model, unit), unit});
-    } else {
-      group.steps.push_back({.directory = group.directory,
-                             .entry = entry,
-                             .absent_name = entry ? "" : step.path.substr(name_index)});
-    }
-    return true;
-  });
   std::vector<PrefetchStep> steps;
-  for (DirectorySteps& group : groups) {
+  for (const std::vector<uint32_t>& own_units : GroupByDirectory(model, std::exchange(units, {}))) {
+    StatusOr<ResolvedDirectory> resolved = resolver.ResolveUnits(reader, model, own_units);
+    if (IsPending(resolved.status())) units.insert(units.end(), own_units.begin(), own_units.end());
+    if (!resolved.ok() || resolved->units.empty()) continue;
+    DirectorySteps group = MakeSteps(options, *std::move(resolved));
     if (options.dense_pattern != nullptr && group.directory->name_count > 0)
       AddUntracedFiles(reader, *options.dense_pattern, group);
     std::ranges::move(group.steps, std::back_inserter(steps));

@@ -14,7 +14,9 @@ namespace zenith {
 struct ReleaseTraces {
   ReleaseTraces(std::string release_path, TraceBundle bundle, bool are_profiles);
 
-  // `path` starts at the root.
+  // `path` starts at the root. Returns the index of its listing, or else of its name.
+  std::optional<uint32_t> FindPath(std::string_view path, bool is_listing) const;
+  // Returns either index.
   std::optional<uint32_t> FindPath(std::string_view path) const;
 
   // Returns the first index and the end index of the units that a job's `step` touches.

@@ -70,7 +70,7 @@ class SimulatedJob {
     std::set<uint32_t> read_units;
     std::vector<uint32_t> reported_units;
     for (const ProfileStep& step : job.steps) {
-      const std::optional<uint32_t> path = model_.FindPath(step.path);
+      const std::optional<uint32_t> path = model_.paths().FindPath(SplitPath::FromPath(step.path));
       if (!path) continue;
       const uint32_t unit = model_.FindUnits({*path, step.kind, 0, step.length}).first;
       read_units.insert(unit);
@@ -214,7 +214,7 @@ TEST(TraceReplayTest, EachDistantMissReservesBudgetUpToALimit) {
                                            {"a/8000", 96},
                                            {"a/12000", 144},
                                            {"a/16000", 144}}) {
-    replay.ObserveFile(model.FindPath(path).value());
+    replay.ObserveFile(model.paths().FindPath(SplitPath::FromPath(path)).value());
     EXPECT_EQ(replay.GetReservedBytes(TraceReplay::Kind::kOrdered, budget), expected_mib * kMiB);
     EXPECT_EQ(replay.GetReservedBytes(TraceReplay::Kind::kNearby, budget), 0);
   }
@@ -269,12 +269,12 @@ TEST(TraceReplayTest, OnlyReadsOfItsOwnFilesExtendTheSlowStartOfANewLeader) {
   // Returns the number of ordered chunks that the read of `path` allows.
   const auto count_chunks_after_read = [&](const char* path) {
     std::vector<uint32_t> inferred_units;
-    replay.ObserveUnit(model.FindPathUnits(model.FindPath(path).value()).first, inferred_units);
+    replay.ObserveUnit(model.FindPathUnits(model.paths().FindPath(SplitPath::FromPath(path)).value()).first, inferred_units);
     size_t chunk_count = 0;
     while (!replay.TakeChunk(TraceReplay::Kind::kOrdered).empty()) ++chunk_count;
     return chunk_count;
   };
-  for (const char* path : {"shared/0", "own/0"}) replay.ObserveFile(model.FindPath(path).value());
+  for (const char* path : {"shared/0", "own/0"}) replay.ObserveFile(model.paths().FindPath(SplitPath::FromPath(path)).value());
   EXPECT_GT(count_chunks_after_read("own/0"), 0);
   EXPECT_EQ(count_chunks_after_read("shared/20"), 0);
   EXPECT_GT(count_chunks_after_read("own/40"), 0);
@@ -309,7 +309,7 @@ TEST(TraceReplayTest, NamesNeedNoCheckpoint) {
   TraceReplay replay(model);
   std::vector<uint32_t> inferred_units;
   for (const char* path : {"a/0", "a/99", "z/0"}) {
-    const uint32_t path_index = model.FindPath(path).value();
+    const uint32_t path_index = model.paths().FindPath(SplitPath::FromPath(path)).value();
     replay.ObserveFile(path_index);
     replay.ObserveUnit(model.FindPathUnits(path_index).first, inferred_units);
     while (!replay.TakeChunk(TraceReplay::Kind::kOrdered).empty()) {
