@@ -27,7 +27,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   const std::string_view input(data, size);
   zenith::DecodeTraceReport(input).IgnoreError();
   if (const auto report = zenith::DecodeTraceReport(WrapContent("ZTRR", input)); report.ok()) {
-    ZENITH_CHECK(zenith::DecodeTraceReport(EncodeTraceReport(*report))->trace == report->trace);
+    ZENITH_CHECK(ExpandTrace(zenith::DecodeTraceReport(EncodeTraceReport(*report))->set, 0) ==
+                 ExpandTrace(report->set, 0));
   }
   if (const auto index = zenith::DecodeTraceIndex(WrapContent("ZTRI", input)); index.ok()) {
     ZENITH_CHECK(zenith::DecodeTraceIndex(EncodeTraceIndex(*index)).value() == *index);

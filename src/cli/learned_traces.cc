@@ -81,10 +81,12 @@ nlohmann::json DescribeTrace(const TraceSet& set, size_t trace_index) {
     files.insert(step.path_index);
     byte_count += step.length;
   }
-  return {{"id", ComputeTraceDigest(ExpandTrace(set, trace_index).steps)},
+  return {{"id", ComputeTraceDigest(set, trace_index)},
           {"reports", trace.attributes.report_count},
           {"last_report", FormatUnixTime(trace.attributes.last_report_unix_seconds)},
           {"exact", trace.attributes.is_exact},
+          {"page_exact", trace.attributes.is_page_exact},
+          {"truncated", trace.attributes.is_truncated},
           {"steps", trace.steps.size()},
           {"files", files.size()},
           {"bytes", byte_count},
@@ -148,6 +150,12 @@ Status ShowRelease(const TraceOptions& options) {
                                   bundle.set.traces.size());
     }
     text = EncodeProfile(ExpandTrace(bundle.set, *number - 1).steps);
+    const size_t step_count = bundle.set.traces[*number - 1].steps.size();
+    if (const size_t printed_count = std::ranges::count(text, '\n') - 1;
+        printed_count < step_count) {
+      fmt::print(stderr, "warning: a profile holds only the first {} of the trace's {} steps\n",
+                 printed_count, step_count);
+    }
   } else if (!options.json) {
     constexpr std::string_view kRow = "{:>5}  {:<16}  {:>7}  {:<20}  {:<5}  {:>6}  {:>10}  {}\n";
     text = FormatRelease(entry, release) + "\n" +
@@ -158,7 +166,8 @@ Status ShowRelease(const TraceOptions& options) {
                           trace["reports"].get<uint64_t>(), trace["last_report"].get<std::string>(),
                           trace["exact"] ? "yes" : "no", trace["files"].get<uint64_t>(),
                           FormatByteSize(trace["bytes"]),
-                          QuoteIfNeeded(trace["first_file"].get<std::string>()));
+                          QuoteIfNeeded(trace["first_file"].get<std::string>()) +
+                              (trace["truncated"] ? " (truncated)" : ""));
     }
   }
   ZENITH_RETURN_IF_ERROR(WriteOutput(text));

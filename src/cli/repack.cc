@@ -66,8 +66,8 @@ StatusOr<int> RecordTest(RepackOptions& options, const TreePath& path) {
   options.publish.start_packs.recorded_profiles[FormatTreePath(path).substr(1)] =
       std::move(profile);
   if (options.commit.client.dry_run) return 0;
-  const TraceReport report{
-      std::mt19937_64(std::random_device()())(), job.root, {recorder.BuildProfile({})}};
+  const TraceReport report{std::mt19937_64(std::random_device()())(), job.root,
+                           BuildTraceSet({{{recorder.BuildProfile({})}}})};
   ZENITH_RETURN_IF_ERROR(AddContext(SendReport(options.commit.client.url, report),
                                     "cannot report the trace of the test"));
   return 0;

@@ -63,7 +63,8 @@ void ApplyLimits(const PathTable& paths, const TraceLimits& limits,
   for (const bool is_read : {true, false}) {
     for (size_t index = 0; index < traces.size(); ++index) {
       for (TraceSet::Step& step : traces[index].steps) {
-        if ((step.kind == StepKind::kRead) == is_read && !try_select_step(step, trace_totals[index]))
+        if ((step.kind == StepKind::kRead) == is_read &&
+            !try_select_step(step, trace_totals[index]))
           step.path_index = kRemoved;
       }
     }
@@ -95,6 +96,14 @@ TraceSet::Step InternStep(PathInterner& paths, const ProfileStep& step) {
           ? paths.InternPath({step.path.empty() ? "" : step.path + '/'}, 0)
           : paths.InternPath(SplitPath::FromPath(step.path), step.file_size);
   return {path_index, step.kind, step.offset, step.length};
+}
+
+TraceSet::Member InternTrace(PathInterner& paths, const PathTable& source, TraceSet::Member trace) {
+  for (TraceSet::Step& step : trace.steps) {
+    step.path_index =
+        paths.InternPath(source.GetSplitPath(step.path_index), source.GetFileSize(step.path_index));
+  }
+  return trace;
 }
 
 TraceSet MakeTraceSet(const PathTable& paths, std::vector<TraceSet::Member> traces,

@@ -73,6 +73,9 @@ struct TraceLimits {
 
 TraceSet::Step InternStep(PathInterner& paths, const ProfileStep& step);
 
+// Returns `trace`, which belongs to `source`, with the indexes of its paths in `paths`.
+TraceSet::Member InternTrace(PathInterner& paths, const PathTable& source, TraceSet::Member trace);
+
 // Returns the first kMaxTracesPerSet of `traces`, with those of `paths` that they use. `paths` need
 // not be sorted. The last steps that exceed `limits` are left out, names before reads, and their
 // traces are marked as truncated.
@@ -88,7 +91,7 @@ struct TraceReport {
   // Random. A job that goes on sends a longer report with the same value, which replaces this one.
   uint64_t report_id = 0;
   ObjectRef root;  // The root catalog of the job's revision.
-  Trace trace;
+  TraceSet set;    // Has one trace.
 };
 
 // What is known about one release.

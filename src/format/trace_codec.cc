@@ -94,7 +94,8 @@ auto DecodeMessage(std::string_view bytes, std::string_view magic, std::string_v
   }
   const std::string_view frames = header.ReadBytes(header.remaining_size());
   const size_t payload_offset = kSkippableFrameMagic.size() + kFrameSizeBytes;
-  const bool is_version2 = frames.starts_with(kSkippableFrameMagic) && frames.size() > payload_offset;
+  const bool is_version2 =
+      frames.starts_with(kSkippableFrameMagic) && frames.size() > payload_offset;
   const StatusOr<std::string> content =
       is_version2 ? DecompressFirstFrame(frames.substr(payload_offset), kMaxVersion2ContentBytes)
                   : Decompress(frames, content_size);
@@ -113,7 +114,7 @@ std::string ReadReleasePath(ByteReader& reader) {
 }  // namespace
 
 std::string EncodeTraceReport(const TraceReport& report) {
-  return EncodeSetMessage(kReportMagic, BuildTraceSet({&report.trace, 1}), [&](ByteWriter& writer, SetWriter write_set) {
+  return EncodeSetMessage(kReportMagic, report.set, [&](ByteWriter& writer, SetWriter write_set) {
     writer.WriteVarint(report.report_id);
     WriteObjectRef(writer, report.root);
     write_set(writer);
@@ -121,13 +122,12 @@ std::string EncodeTraceReport(const TraceReport& report) {
 }
 
 StatusOr<TraceReport> DecodeTraceReport(std::string_view bytes) {
-  return DecodeMessage(bytes, kReportMagic, "trace report", [](ByteReader& reader, SetReader read_set) {
-    TraceReport report{.report_id = reader.ReadVarint(), .root = ReadObjectRef(reader)};
-    const TraceSet set = read_set(reader);
-    if (set.traces.size() != 1) reader.Fail();
-    if (!reader.failed()) report.trace = ExpandTrace(set, 0);
-    return report;
-  });
+  return DecodeMessage(
+      bytes, kReportMagic, "trace report", [](ByteReader& reader, SetReader read_set) {
+        TraceReport report{reader.ReadVarint(), ReadObjectRef(reader), read_set(reader)};
+        if (report.set.traces.size() != 1) reader.Fail();
+        return report;
+      });
 }
 
 std::string EncodeTraceBundle(const TraceBundle& bundle) {
@@ -136,17 +136,19 @@ std::string EncodeTraceBundle(const TraceBundle& bundle) {
     for (const auto* objects : {&bundle.catalogs, &bundle.packs}) {
       const size_t count = std::min(objects->size(), kMaxBundleObjects);
       writer.WriteVarint(count);
-      for (const ObjectRef& object : std::span(*objects).first(count)) WriteObjectRef(writer, object);
+      for (const ObjectRef& object : std::span(*objects).first(count))
+        WriteObjectRef(writer, object);
     }
   });
 }
 
 StatusOr<TraceBundle> DecodeTraceBundle(std::string_view bytes) {
-  return DecodeMessage(bytes, kBundleMagic, "trace bundle", [](ByteReader& reader, SetReader read_set) {
-    return TraceBundle{.set = read_set(reader),
-                       .catalogs = ReadList(reader, kMaxBundleObjects, ReadObjectRef),
-                       .packs = ReadList(reader, kMaxBundleObjects, ReadObjectRef)};
-  });
+  return DecodeMessage(
+      bytes, kBundleMagic, "trace bundle", [](ByteReader& reader, SetReader read_set) {
+        return TraceBundle{.set = read_set(reader),
+                           .catalogs = ReadList(reader, kMaxBundleObjects, ReadObjectRef),
+                           .packs = ReadList(reader, kMaxBundleObjects, ReadObjectRef)};
+      });
 }
 
 std::string EncodeTraceIndex(const TraceIndex& index) {

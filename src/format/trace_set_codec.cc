@@ -116,7 +116,8 @@ void CheckNames(ByteReader& reader, const PathTable& paths,
   for (const TraceSet::Member& trace : traces) {
     for (const TraceSet::Step& step : trace.steps) {
       if (reader.failed()) return;
-      if (paths.GetName(step.path_index).empty() != (step.kind == StepKind::kListing)) reader.Fail();
+      if (paths.GetName(step.path_index).empty() != (step.kind == StepKind::kListing))
+        reader.Fail();
     }
   }
 }

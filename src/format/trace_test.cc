@@ -32,16 +32,17 @@ TEST(TraceTest, BundleKeepsEveryTraceAndStoresEachPathOnce) {
 }
 
 TEST(TraceTest, ReportAndIndexSurviveEncoding) {
-  const TraceReport report = DecodeTraceReport(EncodeTraceReport({9, kObject, kTraces[0]})).value();
+  const TraceReport report =
+      DecodeTraceReport(EncodeTraceReport({9, kObject, BuildTraceSet({{kTraces[0]}})})).value();
   EXPECT_EQ(report.report_id, 9);
   EXPECT_EQ(report.root, kObject);
-  EXPECT_EQ(report.trace, kTraces[0]);
+  EXPECT_EQ(ExpandTrace(report.set, 0), kTraces[0]);
   const TraceIndex index = {{"app/2", kObject, "app/1"}, {"", kObject, std::nullopt}};
   EXPECT_EQ(DecodeTraceIndex(EncodeTraceIndex(index)).value(), index);
 }
 
 TEST(TraceTest, RefusesEveryTruncationAndOtherMessages) {
-  const std::string bytes = EncodeTraceReport({9, kObject, kTraces[0]});
+  const std::string bytes = EncodeTraceReport({9, kObject, BuildTraceSet({{kTraces[0]}})});
   for (size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THAT(DecodeTraceReport(bytes.substr(0, size)),
                 HasError(StatusCode::kInvalidArgument, "trace report"));
@@ -54,7 +55,8 @@ TEST(TraceTest, RefusesInvalidPathsAndRanges) {
            {"/a", 1, 0, 1}, {"a/../b", 1, 0, 1}, {"", 1, 0, 1}, {"a", 1, 1, 0}, {"a", 4, 2, 3}}) {
     for (const bool needs_version2 : {false, true}) {
       const Trace trace{{step}, {.is_page_exact = needs_version2}};
-      EXPECT_FALSE(DecodeTraceBundle(EncodeTraceBundle({BuildTraceSet({{trace}})})).ok()) << step.path;
+      EXPECT_FALSE(DecodeTraceBundle(EncodeTraceBundle({BuildTraceSet({{trace}})})).ok())
+          << step.path;
     }
   }
 }
@@ -76,8 +78,10 @@ TraceSet MakeLargeSet(size_t file_count, size_t random_name_bytes) {
   TraceSet::Member trace;
   for (size_t index = 0; index < file_count; ++index) {
     std::string path = fmt::format("package-{}/lib/module-{}/", index / 2000, index / 20);
-    for (size_t count = 0; count < random_name_bytes; ++count) path += static_cast<char>('a' + random() % 26);
-    if (index % 4 == 0) trace.steps.push_back(InternStep(paths, {.path = path + ".gch", .kind = StepKind::kAbsent}));
+    for (size_t count = 0; count < random_name_bytes; ++count)
+      path += static_cast<char>('a' + random() % 26);
+    if (index % 4 == 0)
+      trace.steps.push_back(InternStep(paths, {.path = path + ".gch", .kind = StepKind::kAbsent}));
     const uint64_t size = 1 + random() % 16'000;
     trace.steps.push_back(InternStep(paths, {path, size, 0, size}));
   }
@@ -87,8 +91,8 @@ TraceSet MakeLargeSet(size_t file_count, size_t random_name_bytes) {
 TEST(TraceTest, DecodesTheGoldenBundleOfVersion2) {
   std::vector<Trace> traces = kTraces;
   traces[0].attributes.is_truncated = traces[1].attributes.is_page_exact = true;
-  const std::string bytes =
-      LoadGoldenFile("trace_store_bundle.v2", EncodeTraceBundle({BuildTraceSet(traces), {kObject}}));
+  const std::string bytes = LoadGoldenFile("trace_store_bundle.v2",
+                                           EncodeTraceBundle({BuildTraceSet(traces), {kObject}}));
   const TraceBundle bundle = DecodeTraceBundle(bytes).value();
   EXPECT_EQ(bundle.catalogs, std::vector{kObject});
   for (size_t index = 0; index < traces.size(); ++index) {
@@ -98,7 +102,8 @@ TEST(TraceTest, DecodesTheGoldenBundleOfVersion2) {
 }
 
 TEST(TraceTest, AMillionFilesFit) {
-  const TraceSet set = DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(1'000'000, 4)})).value().set;
+  const TraceSet set =
+      DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(1'000'000, 4)})).value().set;
   EXPECT_EQ(set.CountSteps(), 1'250'000);
   EXPECT_FALSE(set.traces[0].attributes.is_truncated);
 }
@@ -112,7 +117,8 @@ TEST(TraceTest, Version1KeepsAllReadsOfATraceThatExceedsItsLimit) {
 }
 
 TEST(TraceTest, TruncatesATraceThatExceedsTheSizeOfAMessage) {
-  const TraceSet set = DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(80'000, 200)})).value().set;
+  const TraceSet set =
+      DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(80'000, 200)})).value().set;
   EXPECT_GT(set.CountSteps(), 50'000);
   EXPECT_TRUE(set.traces[0].attributes.is_truncated);
 }
@@ -120,7 +126,8 @@ TEST(TraceTest, TruncatesATraceThatExceedsTheSizeOfAMessage) {
 TEST(TraceTest, NamesYieldToReadsAtTheLimit) {
   PathInterner paths;
   TraceSet::Member trace;
-  trace.steps.resize(kMaxTraceSetSteps - 1, InternStep(paths, {.path = "absent", .kind = StepKind::kAbsent}));
+  trace.steps.resize(kMaxTraceSetSteps - 1,
+                     InternStep(paths, {.path = "absent", .kind = StepKind::kAbsent}));
   const Profile reads = {{"a", 1, 0, 1}, {"b", 1, 0, 1}, {"c", 1, 0, 1}};
   for (const ProfileStep& read : reads) trace.steps.push_back(InternStep(paths, read));
   const TraceSet set = MakeTraceSet(paths.table(), {trace});

@@ -41,8 +41,8 @@ StatusOr<bool> HasExactProfile(const ObjectLoader& loader, const EntryPtr& relea
 }  // namespace
 
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
-                                  std::span<const Trace> traces, bool may_add_nearby_packs) {
-  TraceBundle bundle{.set = BuildTraceSet(traces)};
+                                  TraceSet traces, bool may_add_nearby_packs) {
+  TraceBundle bundle{.set = std::move(traces)};
   absl::flat_hash_set<ObjectRef> listed_objects;
   // A reader with an empty cache loads exactly the catalogs that a cold worker needs.
   const TreeReader reader([&](const ObjectRef& object) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <span>
-
 #include "catalog/tree_reader.h"
 #include "format/trace.h"
 
@@ -11,6 +9,6 @@ namespace zenith {
 // With `may_add_nearby_packs`, both lists end with objects that the traces probably lack, unless
 // the release has a profile of its own content.
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
-                                  std::span<const Trace> traces, bool may_add_nearby_packs);
+                                  TraceSet traces, bool may_add_nearby_packs);
 
 }  // namespace zenith

@@ -29,7 +29,7 @@ class BundleBuilderTest : public testing::Test {
   }
 
   size_t CountPacks(const std::vector<Trace>& traces, bool may_add_nearby_packs = false) {
-    return BuildBundle(store_.GetLoader(), root_, traces, may_add_nearby_packs)
+    return BuildBundle(store_.GetLoader(), root_, BuildTraceSet(traces), may_add_nearby_packs)
         .value()
         .packs.size();
   }

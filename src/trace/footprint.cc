@@ -8,10 +8,12 @@
 
 namespace zenith {
 
-Footprint::Footprint(const Profile& steps, uint64_t region_bytes) {
-  for (const ProfileStep& step : steps) {
+Footprint::Footprint(const PathTable& paths, std::span<const TraceSet::Step> steps,
+                     uint64_t region_bytes) {
+  for (const TraceSet::Step& step : steps) {
     if (step.kind != StepKind::kRead) continue;
-    const uint64_t path_hash = absl::HashOf(step.path);
+    const auto [prefix, name] = paths.GetSplitPath(step.path_index);
+    const uint64_t path_hash = absl::HashOf(prefix, name);
     const uint64_t last_index = (step.offset + step.length - 1) / region_bytes;
     for (uint64_t index = step.offset / region_bytes;
          index <= last_index && regions_.size() < kMaxTraceSetSteps; ++index) {

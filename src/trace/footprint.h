@@ -17,7 +17,8 @@ class Footprint {
   static constexpr uint64_t kWholeFileRegionBytes = UINT64_MAX;
 
   Footprint() = default;
-  explicit Footprint(const Profile& steps, uint64_t region_bytes = kBlockRegionBytes);
+  Footprint(const PathTable& paths, std::span<const TraceSet::Step> steps,
+            uint64_t region_bytes = kBlockRegionBytes);
 
   size_t size() const { return regions_.size(); }
 

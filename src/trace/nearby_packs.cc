@@ -135,7 +135,8 @@ class PackPredictor {
         if (attributes.is_exact || kind != StepKind::kRead) continue;
         for (const uint64_t adjacent : {offset - 1, offset + length}) {
           if (adjacent >= file_size || !visited.emplace(path_index, adjacent).second) continue;
-          ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, lookup.FindEntry(bundle_.set.paths.GetPath(path_index)));
+          ZENITH_ASSIGN_OR_RETURN(const EntryPtr file,
+                                  lookup.FindEntry(bundle_.set.paths.GetPath(path_index)));
           if (file == nullptr) continue;
           ZENITH_ASSIGN_OR_RETURN(const auto extents, reader_.GetExtents(*file, adjacent, 1));
           if (!extents.empty() && extents[0].extent.block)

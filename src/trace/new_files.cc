@@ -93,7 +93,6 @@ class NewFilePredictor {
     return found == context_.predicted_files->end() ? 0 : found->second;
   }
 
-  // Takes `path` by value, because CompareDirectories moves mapped_.paths.
   Status RecordRead(std::string_view old_path, std::string path, size_t step_index,
                     std::map<std::string, DirectoryUse, std::less<>>& uses) {
     std::string kind(GetExtension(GetLastName(path)));

@@ -42,14 +42,21 @@ PackageUpgrades FindPackageUpgrades(
   return upgrades;
 }
 
-void RenamePackages(const PackageUpgrades& upgrades, Trace& trace) {
-  for (ProfileStep& step : trace.steps) {
-    std::string_view package = step.path;
-    while (!package.empty() && !upgrades.contains(package)) package = GetDirectoryPath(package);
-    if (package.empty()) continue;
-    step.path.replace(0, package.size(), upgrades.find(package)->second);
-    trace.attributes.is_exact = false;
+TraceSet RenamePackages(const PackageUpgrades& upgrades, TraceSet set) {
+  PathInterner paths;
+  for (auto& [steps, attributes] : set.traces) {
+    for (TraceSet::Step& step : steps) {
+      ProfileStep renamed = set.ExpandStep(step);
+      std::string_view package = renamed.path;
+      while (!package.empty() && !upgrades.contains(package)) package = GetDirectoryPath(package);
+      if (!package.empty()) {
+        renamed.path.replace(0, package.size(), upgrades.find(package)->second);
+        attributes.is_exact = false;
+      }
+      step = InternStep(paths, renamed);
+    }
   }
+  return MakeTraceSet(paths.table(), std::move(set.traces));
 }
 
 }  // namespace zenith

@@ -21,6 +21,6 @@ PackageUpgrades FindPackageUpgrades(
     const std::string& tree, std::span<const Succession> successions, const ReleaseMap& releases,
     absl::FunctionRef<uint64_t(std::string_view path)> get_creation_revision);
 
-void RenamePackages(const PackageUpgrades& upgrades, Trace& trace);
+TraceSet RenamePackages(const PackageUpgrades& upgrades, TraceSet set);
 
 }  // namespace zenith

@@ -18,7 +18,7 @@ TEST(PackageRenamingTest, UpgradesOnlyTheNewestVersionOfAPackage) {
       FindPackageUpgrades("sw", successions, releases,
                           [](std::string_view path) { return path == "sw/b-1.0" ? 7 : 0; });
   Trace trace{MakeReads({"a-1.9/a.so", "a-1.10/a.so", "b-1.0/b.so", "kept-1.0/a.so"})};
-  RenamePackages(upgrades, trace);
+  trace = ExpandTrace(RenamePackages(upgrades, BuildTraceSet({&trace, 1})), 0);
   EXPECT_EQ(trace.steps, MakeReads({"a-1.9/a.so", "a-1.11/a.so", "b-1.1/b.so", "kept-1.0/a.so"}));
   EXPECT_FALSE(trace.attributes.is_exact);
 }

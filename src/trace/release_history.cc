@@ -73,10 +73,14 @@ ReleaseHistory::ReleaseHistory(int64_t lifetime_seconds, const TraceSet& traces,
                                const std::vector<TraceRecord>& records)
     : lifetime_seconds_(lifetime_seconds) {
   for (size_t index = 0; index < traces.traces.size(); ++index) {
-    TraceRecord& record = traces_.emplace_back(ExpandTrace(traces, index)).record;
+    TraceRecord& record = traces_.emplace_back(traces, index).record;
+    const TraceAttributes attributes = record.attributes;
     record = records.size() == traces.traces.size()
                  ? records[index]
-                 : TraceRecord{index, record.attributes, !record.attributes.is_exact};
+                 : TraceRecord{index, attributes, !attributes.is_exact};
+    // Only the bundle stores these two.
+    record.attributes.is_truncated = attributes.is_truncated;
+    record.attributes.is_page_exact = attributes.is_page_exact;
     last_id_ = std::max(last_id_, record.id);
   }
 }
@@ -92,7 +96,7 @@ uint64_t ReleaseHistory::AllocateId() {
   return last_id_ = std::max<uint64_t>(last_id_ + 1, GetUnixNanoseconds() / 1000);
 }
 
-ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
+ReleaseHistory::ReportResult ReleaseHistory::AddReport(const TraceSet& set,
                                                        std::optional<uint64_t> earlier_trace_id,
                                                        bool may_change_steps) {
   const auto list_contents = [this] {
@@ -102,7 +106,7 @@ ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
     }
     return contents;
   };
-  const int64_t unix_seconds = trace.attributes.last_report_unix_seconds;
+  const int64_t unix_seconds = set.traces.front().attributes.last_report_unix_seconds;
   const auto old_contents = list_contents();
   if (StoredTrace* const earlier = earlier_trace_id ? FindTrace(*earlier_trace_id) : nullptr) {
     if (!may_change_steps) return {*earlier_trace_id};
@@ -111,7 +115,7 @@ ReleaseHistory::ReportResult ReleaseHistory::AddReport(const Trace& trace,
   }
   if (earlier_trace_id) candidates_.WithdrawReport(*earlier_trace_id);
 
-  StoredTrace report(trace);
+  StoredTrace report(set, 0);
   report.record.attributes.report_count = 1;
   const uint64_t new_id = report.record.id = AllocateId();
   const uint64_t trace_id = CountReport(std::move(report), may_change_steps);
@@ -339,13 +343,13 @@ void ReleaseHistory::AgeReportCounts() {
   candidates_.HalveReportCounts();
 }
 
-void ReleaseHistory::AddInheritedTraces(std::vector<Trace> traces) {
+void ReleaseHistory::AddInheritedTraces(const TraceSet& traces) {
   std::vector<StoredTrace> added;
-  for (Trace& trace : traces) {
-    if (trace.steps.empty()) continue;
-    trace.attributes.report_count =
-        std::min(trace.attributes.report_count, kMaxInheritedReportCount);
-    StoredTrace inherited(trace);
+  for (size_t index = 0; index < traces.traces.size(); ++index) {
+    if (traces.traces[index].steps.empty()) continue;
+    StoredTrace inherited(traces, index);
+    inherited.record.attributes.report_count =
+        std::min(GetReportCount(inherited), kMaxInheritedReportCount);
     inherited.record.is_inherited = true;
     std::erase_if(traces_, [&](const StoredTrace& other) {
       return other.record.is_inherited && IsCoveredBy(other, inherited);
@@ -365,9 +369,9 @@ void ReleaseHistory::AddInheritedTraces(std::vector<Trace> traces) {
   }
 }
 
-void ReleaseHistory::ReplaceSteps(std::vector<Trace> traces) {
-  for (size_t index = 0; index < std::min(traces.size(), traces_.size()); ++index) {
-    StoredTrace mapped(traces[index]);
+void ReleaseHistory::ReplaceSteps(const TraceSet& traces) {
+  for (size_t index = 0; index < std::min(traces.traces.size(), traces_.size()); ++index) {
+    StoredTrace mapped(traces, index);
     if (mapped.encoded_steps == traces_[index].encoded_steps) continue;
     mapped.record.id = traces_[index].record.id;
     mapped.record.is_inherited = true;
@@ -376,9 +380,9 @@ void ReleaseHistory::ReplaceSteps(std::vector<Trace> traces) {
   std::erase_if(traces_, [](const StoredTrace& trace) { return trace.step_count == 0; });
 }
 
-void ReleaseHistory::UpgradeTraces(std::vector<Trace> traces, int64_t unix_seconds) {
+void ReleaseHistory::UpgradeTraces(const TraceSet& traces, int64_t unix_seconds) {
   std::vector<StoredTrace> old_traces = traces_;
-  ReplaceSteps(std::move(traces));
+  ReplaceSteps(traces);
   for (StoredTrace& old_trace : old_traces) {
     if (old_trace.record.is_inherited) continue;
     StoredTrace* const upgraded = FindTrace(old_trace.record.id);
@@ -403,14 +407,18 @@ void ReleaseHistory::RemoveExpiredTraces(int64_t unix_seconds) {
 size_t ReleaseHistory::DeleteTraces(std::string_view digest) {
   if (digest.empty()) candidates_ = {};
   return std::erase_if(traces_, [&](const StoredTrace& trace) {
-    return digest.empty() || ComputeTraceDigest(trace.DecodeTrace().steps) == digest;
+    return digest.empty() || ComputeTraceDigest(trace.DecodeTrace(), 0) == digest;
   });
 }
 
-std::vector<Trace> ReleaseHistory::ListTraces() const {
-  std::vector<Trace> traces(traces_.size());
-  std::ranges::transform(traces_, traces.begin(), &StoredTrace::DecodeTrace);
-  return traces;
+TraceSet ReleaseHistory::ListTraces() const {
+  PathInterner paths;
+  std::vector<TraceSet::Member> traces;
+  for (const StoredTrace& trace : traces_) {
+    TraceSet set = trace.DecodeTrace();
+    traces.push_back(InternTrace(paths, set.paths, std::move(set.traces.front())));
+  }
+  return MakeTraceSet(paths.table(), std::move(traces));
 }
 
 std::vector<TraceRecord> ReleaseHistory::ListRecords() const {

@@ -28,21 +28,22 @@ class ReleaseHistory {
     bool is_candidate = false;
   };
 
-  // `trace` carries the present time. `earlier_trace_id` is the result for a shorter report of the
-  // same job, whose vote is withdrawn. Without `may_change_steps` a report can only vote.
-  ReportResult AddReport(const Trace& trace,
+  // `set` has one trace, which carries the present time. `earlier_trace_id` is the result for a
+  // shorter report of the same job, whose vote is withdrawn. Without `may_change_steps` a report
+  // can only vote.
+  ReportResult AddReport(const TraceSet& set,
                          std::optional<uint64_t> earlier_trace_id = std::nullopt,
                          bool may_change_steps = true);
 
   // Adds those of `traces` that no present one resembles, as long as slots are free. They replace
   // the inherited traces that they contain or correct.
-  void AddInheritedTraces(std::vector<Trace> traces);
+  void AddInheritedTraces(const TraceSet& traces);
 
   // `traces` are those of ListTraces, mapped to the release's new content.
-  void ReplaceSteps(std::vector<Trace> traces);
+  void ReplaceSteps(const TraceSet& traces);
   // Like ReplaceSteps, but the old content still exists. So a reported trace stays beside a new
   // version that would not predict its job.
-  void UpgradeTraces(std::vector<Trace> traces, int64_t unix_seconds);
+  void UpgradeTraces(const TraceSet& traces, int64_t unix_seconds);
 
   void RemoveExpiredTraces(int64_t unix_seconds);
 
@@ -51,7 +52,7 @@ class ReleaseHistory {
   size_t DeleteTraces(std::string_view digest);
 
   // Both have the same order: the most reported trace as of the last SortTraces comes first.
-  std::vector<Trace> ListTraces() const;
+  TraceSet ListTraces() const;
   std::vector<TraceRecord> ListRecords() const;
   void SortTraces();
 

@@ -1,6 +1,5 @@
 #include "trace/release_splitter.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -31,12 +30,16 @@ struct UsedDirectory {
 using UsedDirectories = std::map<std::string_view, UsedDirectory>;
 
 StatusOr<UsedDirectories> ListUsedDirectories(const TreeReader& reader, const EntryPtr& root,
-                                              const Profile& steps) {
+                                              const TraceSet& set) {
+  std::vector<bool> is_read(set.paths.size());
+  for (const TraceSet::Step& step : set.traces.front().steps) {
+    if (step.kind == StepKind::kRead) is_read[step.path_index] = true;
+  }
   UsedDirectories directories = {{"", {}}};
-  absl::flat_hash_set<std::string_view> files;
-  for (const ProfileStep& step : steps) {
-    if (step.kind != StepKind::kRead || !files.insert(step.path).second) continue;
-    ++directories[GetDirectoryPath(step.path)].direct_file_count;
+  for (const auto& [prefix, first_path, end_path] : set.paths.directories()) {
+    const size_t file_count =
+        std::count(is_read.begin() + first_path, is_read.begin() + end_path, true);
+    if (file_count > 0) directories[GetDirectoryPath(prefix)].direct_file_count = file_count;
   }
   PathLookup lookup(reader, root);
   // A parent sorts before its children, so it is visited after them.
@@ -107,18 +110,19 @@ std::set<std::string, std::less<>> SelectReleases(const UsedDirectory& root) {
   return releases;
 }
 
-bool IsSmallPackage(const Profile& steps) {
+bool IsSmallPackage(const TraceSet& set) {
+  const std::vector<TraceSet::Step>& steps = set.traces.front().steps;
   uint64_t byte_count = 0;
-  for (const ProfileStep& step : steps) byte_count += step.length;
+  for (const TraceSet::Step& step : steps) byte_count += step.length;
   return byte_count <= kMaxPackageBytes && steps.size() <= kMaxPackageSteps;
 }
 
 // Returns the innermost directory with three quarters of the small releases below it, if they are
 // at least kMinTreePackageCount.
-std::optional<std::string> FindPackageTree(const std::map<std::string, Profile>& pieces) {
+std::optional<std::string> FindPackageTree(const std::map<std::string, TraceSet>& pieces) {
   std::map<std::string_view, size_t> package_counts;
-  for (const auto& [release, steps] : pieces) {
-    if (!IsSmallPackage(steps)) continue;
+  for (const auto& [release, piece] : pieces) {
+    if (!IsSmallPackage(piece)) continue;
     for (std::string_view path = release; !path.empty();) {
       ++package_counts[path = GetDirectoryPath(path)];
     }
@@ -130,9 +134,25 @@ std::optional<std::string> FindPackageTree(const std::map<std::string, Profile>&
   return tree;
 }
 
-void AppendStep(ProfileStep step, const std::string& release, Profile& piece) {
-  if (!release.empty()) step.path.erase(0, release.size() + 1);
-  piece.push_back(std::move(step));
+// `releases` has, for each directory of `set`, the release that gets its steps, or null.
+std::map<std::string, TraceSet> DistributeSteps(const TraceSet& set,
+                                                std::span<const std::string* const> releases) {
+  std::map<const std::string*, std::pair<PathInterner, std::vector<TraceSet::Step>>> pieces;
+  for (TraceSet::Step step : set.traces.front().steps) {
+    const std::string* release = releases[set.paths.GetDirectory(step.path_index)];
+    if (release == nullptr) continue;
+    auto& [paths, steps] = pieces[release];
+    SplitPath path = set.paths.GetSplitPath(step.path_index);
+    path.prefix = GetRelativePath(path.prefix, *release);
+    step.path_index = paths.InternPath(path, set.paths.GetFileSize(step.path_index));
+    steps.push_back(step);
+  }
+  std::map<std::string, TraceSet> sets;
+  for (auto& [release, piece] : pieces) {
+    sets[*release] = MakeTraceSet(piece.first.table(),
+                                  {{std::move(piece.second), set.traces.front().attributes}});
+  }
+  return sets;
 }
 
 }  // namespace
@@ -169,41 +189,32 @@ StatusOr<bool> IsInstallPrefix(const TreeReader& reader, const Entry& directory)
           standard.byte_count > total.byte_count / 4);
 }
 
-StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& reader,
-                                                           const EntryPtr& root, Profile steps) {
-  ZENITH_ASSIGN_OR_RETURN(const auto directories, ListUsedDirectories(reader, root, steps));
+StatusOr<std::map<std::string, TraceSet>> SplitIntoReleases(const TreeReader& reader,
+                                                            const EntryPtr& root,
+                                                            const TraceSet& set) {
+  ZENITH_ASSIGN_OR_RETURN(const auto directories, ListUsedDirectories(reader, root, set));
   const auto releases = SelectReleases(directories.at(""));
-  const auto get_directory = [](const ProfileStep& step) -> std::string_view {
-    return step.kind == StepKind::kListing ? std::string_view(step.path)
-                                           : GetDirectoryPath(step.path);
-  };
-  const auto find_release = [&](const ProfileStep& step) -> const std::string* {
-    std::string_view directory = get_directory(step);
-    while (!directory.empty() && !releases.contains(directory)) {
-      directory = GetDirectoryPath(directory);
-    }
-    const auto release = releases.find(directory);
-    return release == releases.end() ? nullptr : &*release;
-  };
-  std::map<std::string, Profile> pieces;
-  for (const ProfileStep& step : steps) {
-    if (const std::string* release = find_release(step))
-      AppendStep(step, *release, pieces[*release]);
+  std::vector<const std::string*> owners;
+  for (const PathTable::Directory& directory : set.paths.directories()) {
+    std::string_view path = GetDirectoryPath(directory.prefix);
+    while (!path.empty() && !releases.contains(path)) path = GetDirectoryPath(path);
+    const auto release = releases.find(path);
+    owners.push_back(release == releases.end() ? nullptr : &*release);
   }
+  std::map<std::string, TraceSet> pieces = DistributeSteps(set, owners);
   const std::optional<std::string> tree = FindPackageTree(pieces);
   if (!tree) return pieces;
   std::set<std::string_view> large_releases;
   for (const auto& [release, piece] : pieces) {
     if (release != *tree && !IsSmallPackage(piece)) large_releases.insert(release);
   }
-  Profile& tree_steps = pieces[*tree] = {};
-  for (ProfileStep& step : steps) {
-    const std::string* release = find_release(step);
-    if (IsAtOrBelow(get_directory(step), *tree) &&
-        (release == nullptr || !large_releases.contains(*release))) {
-      AppendStep(std::move(step), *tree, tree_steps);
-    }
+  for (size_t index = 0; index < owners.size(); ++index) {
+    const bool is_in_tree =
+        IsAtOrBelow(GetDirectoryPath(set.paths.directories()[index].prefix), *tree) &&
+        (owners[index] == nullptr || !large_releases.contains(*owners[index]));
+    owners[index] = is_in_tree ? &*tree : nullptr;
   }
+  pieces[*tree] = std::move(DistributeSteps(set, owners).at(*tree));
   return pieces;
 }
 

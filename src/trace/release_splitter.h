@@ -6,7 +6,7 @@
 #include <string>
 
 #include "catalog/tree_reader.h"
-#include "format/profile.h"
+#include "format/trace.h"
 
 namespace zenith {
 
@@ -18,10 +18,11 @@ bool IsVersionName(std::string_view name);
 // True if a good part of `directory` lies in subdirectories such as bin, lib and share.
 StatusOr<bool> IsInstallPrefix(const TreeReader& reader, const Entry& directory);
 
-// Returns the steps of each release, with paths relative to it. `steps` have passed ValidateTrace.
+// Returns the trace of each release, with paths relative to it. `set` has passed ValidateTrace.
 // Steps outside every release are left out. If the job spans a package tree, the result also has
 // that directory, with the steps of all its small releases in the job's order.
-StatusOr<std::map<std::string, Profile>> SplitIntoReleases(const TreeReader& reader,
-                                                           const EntryPtr& root, Profile steps);
+StatusOr<std::map<std::string, TraceSet>> SplitIntoReleases(const TreeReader& reader,
+                                                            const EntryPtr& root,
+                                                            const TraceSet& set);
 
 }  // namespace zenith

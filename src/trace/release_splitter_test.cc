@@ -10,12 +10,19 @@ namespace {
 using testing::ElementsAre;
 using Paths = std::vector<std::string>;
 
+std::map<std::string, Profile> SplitSteps(const TestTree& tree, const Profile& steps) {
+  const auto sets = SplitIntoReleases(tree.reader, tree.root, BuildTraceSet({{{steps}}}));
+  std::map<std::string, Profile> pieces;
+  for (const auto& [release, set] : sets.value()) pieces[release] = ExpandTrace(set, 0).steps;
+  return pieces;
+}
+
 Paths FindReleases(const Paths& read_paths, Paths other_paths = {}) {
   other_paths.insert(other_paths.end(), read_paths.begin(), read_paths.end());
   const TestTree tree(other_paths);
-  const auto pieces = SplitIntoReleases(tree.reader, tree.root, MakeReads(read_paths));
+  const auto pieces = SplitSteps(tree, MakeReads(read_paths));
   Paths releases;
-  for (const auto& [release, steps] : pieces.value()) releases.push_back(release);
+  for (const auto& [release, steps] : pieces) releases.push_back(release);
   return releases;
 }
 
@@ -58,7 +65,7 @@ TEST(ReleaseSplitterTest, AJobThatSpansManySmallPackagesKeepsItsOrderInATraceOfT
   const TestTree tree(paths);
   Profile steps = MakeReads(paths);
   steps[1].length = kGiB;
-  const auto pieces = SplitIntoReleases(tree.reader, tree.root, steps).value();
+  const auto pieces = SplitSteps(tree, steps);
   EXPECT_EQ(pieces.size(), 11);
   EXPECT_EQ(pieces.at("spack/gcc"), MakeReads(expected_paths));
   EXPECT_EQ(pieces.at("spack/gcc/p1-1.0"), MakeReads({"lib/a.so", "lib/b.so"}));
@@ -91,8 +98,7 @@ TEST(ReleaseSplitterTest, MakesPathsRelativeAndDropsStepsAboveTheReleases) {
   steps.push_back({.path = "sw/v1", .kind = StepKind::kListing});
   Profile expected = MakeReads({"b", "a"});
   expected.push_back({.kind = StepKind::kListing});
-  EXPECT_THAT(SplitIntoReleases(tree.reader, tree.root, steps).value(),
-              ElementsAre(testing::Pair("sw/v1", expected)));
+  EXPECT_THAT(SplitSteps(tree, steps), ElementsAre(testing::Pair("sw/v1", expected)));
 }
 
 }  // namespace

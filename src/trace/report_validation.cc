@@ -6,97 +6,112 @@
 #include <algorithm>
 
 #include "trace/path_lookup.h"
+#include "trace/scan_detection.h"
 #include "trace/trace_model.h"
 
 namespace zenith {
 namespace {
 
-StatusOr<bool> IsStepValid(PathLookup& lookup, const ProfileStep& step) {
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, lookup.FindEntry(step.path));
-  if (step.kind == StepKind::kAbsent) {
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr parent, lookup.FindEntry(GetDirectoryPath(step.path)));
-    return entry == nullptr && IsDirectory(parent.get());
+// Bit i stands for the StepKind with the value i.
+using KindMask = uint8_t;
+
+KindMask GetKindBit(StepKind kind) { return 1 << static_cast<int>(kind); }
+
+struct ValidKinds {
+  std::vector<KindMask> masks;     // By path.
+  uint64_t listed_name_count = 0;  // Of the directories whose listing is among the paths.
+};
+
+StatusOr<ValidKinds> FindValidKinds(const TreeReader& reader, const EntryPtr& root,
+                                    const PathTable& paths) {
+  ValidKinds result{std::vector<KindMask>(paths.size())};
+  PathLookup lookup(reader, root);
+  for (const auto& [prefix, first_path, end_path] : paths.directories()) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, lookup.FindEntry(GetDirectoryPath(prefix)));
+    if (!IsDirectory(directory.get())) continue;
+    for (uint32_t index = first_path; index < end_path; ++index) {
+      KindMask& mask = result.masks[index];
+      if (paths.GetName(index).empty()) {
+        mask = GetKindBit(StepKind::kListing);
+        result.listed_name_count += directory->listing->name_count();
+        continue;
+      }
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                              reader.LookUp(*directory, paths.GetName(index)));
+      mask = GetKindBit(entry == nullptr ? StepKind::kAbsent : StepKind::kLookup);
+      if (entry != nullptr && entry->is_file() && entry->size == paths.GetFileSize(index))
+        mask |= GetKindBit(StepKind::kRead);
+    }
   }
-  if (entry == nullptr) return false;
-  if (step.kind == StepKind::kRead) return entry->is_file() && entry->size == step.file_size;
-  return step.kind == StepKind::kLookup || entry->is_directory();
+  return result;
 }
 
-int64_t CountReads(const Profile& steps) {
-  return std::ranges::count(steps, StepKind::kRead, &ProfileStep::kind);
+int64_t CountReads(const TraceSet::Member& trace) {
+  return std::ranges::count(trace.steps, StepKind::kRead, &TraceSet::Step::kind);
 }
 
-// True if `steps` are valid and touch nearly all names of the directories that they list, and
-// hardly anything else.
-StatusOr<bool> IsExhaustive(PathLookup& lookup, const Profile& steps) {
-  constexpr double kMinFraction = 0.85;
-  absl::flat_hash_set<std::string_view> paths;
-  absl::flat_hash_set<std::string_view> listed_directories;
-  uint64_t name_count = 0;
-  for (const ProfileStep& step : steps) {
-    if (step.kind != StepKind::kAbsent) paths.insert(step.path);
-    if (step.kind != StepKind::kListing || !listed_directories.insert(step.path).second) continue;
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, lookup.FindEntry(step.path));
-    name_count += directory->listing->name_count();
-  }
-  const int64_t listed_count = std::ranges::count_if(paths, [&](std::string_view path) {
-    return listed_directories.contains(GetDirectoryPath(path));
-  });
-  return static_cast<double>(listed_count) >=
-         kMinFraction * static_cast<double>(std::max<uint64_t>(name_count, paths.size()));
+auto SplitIntoParts(std::string_view text) {
+  return absl::StrSplit(absl::string_view(text.data(), text.size()), absl::ByAnyChar("/."));
 }
 
 }  // namespace
 
-void RemovePrivateSteps(Profile& steps) {
-  absl::flat_hash_set<std::string> public_parts = {
+void RemovePrivateSteps(TraceSet& set) {
+  absl::flat_hash_set<absl::string_view> public_parts = {
       "",    "__pycache__", "aarch64",  "atomics",   "avx512_1",  "glibc-hwcaps", "haswell",
       "tls", "x86_64",      "xeon_phi", "x86-64-v2", "x86-64-v3", "x86-64-v4",    "gch"};
-  const auto split_parts = [](const std::string& path) {
-    return absl::StrSplit(path, absl::ByAnyChar("/."));
+  const auto add_parts = [&](std::string_view text) {
+    for (const absl::string_view part : SplitIntoParts(text)) public_parts.insert(part);
   };
-  for (const ProfileStep& step : steps) {
+  std::vector<TraceSet::Step>& steps = set.traces.front().steps;
+  std::vector<bool> is_directory_added(set.paths.directories().size());
+  for (const TraceSet::Step& step : steps) {
     if (step.kind == StepKind::kAbsent) continue;
-    for (const absl::string_view part : split_parts(step.path)) public_parts.emplace(part);
+    const auto [prefix, name] = set.paths.GetSplitPath(step.path_index);
+    add_parts(name);
+    if (!is_directory_added[set.paths.GetDirectory(step.path_index)]) add_parts(prefix);
+    is_directory_added[set.paths.GetDirectory(step.path_index)] = true;
   }
-  std::erase_if(steps, [&](const ProfileStep& step) {
+  std::erase_if(steps, [&](const TraceSet::Step& step) {
     if (step.kind != StepKind::kAbsent) return false;
-    const std::string name = step.path.substr(step.path.rfind('/') + 1);
-    const auto parts = split_parts(name);
+    const auto parts = SplitIntoParts(set.paths.GetName(step.path_index));
     return !std::all_of(parts.begin(), parts.end(),
                         [&](absl::string_view part) { return public_parts.contains(part); });
   });
+  set = MakeTraceSet(set.paths, std::move(set.traces));
 }
 
-Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, Trace& trace) {
-  const int64_t reported_count = CountReads(trace.steps);
-  PathLookup lookup(reader, root);
+Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, TraceSet& set) {
+  ZENITH_ASSIGN_OR_RETURN(const ValidKinds kinds, FindValidKinds(reader, root, set.paths));
+  TraceSet::Member& trace = set.traces.front();
+  const int64_t reported_count = CountReads(trace);
   absl::flat_hash_set<size_t> step_hashes;
   uint64_t byte_count = 0;
-  for (ProfileStep& step : std::exchange(trace.steps, {})) {
-    if (byte_count == TraceModel::kMaxBytesPerTrace) break;
-    ZENITH_ASSIGN_OR_RETURN(const bool is_valid, IsStepValid(lookup, step));
-    if (!is_valid || !step_hashes.insert(absl::HashOf(step.path, step.kind, step.offset)).second) {
+  for (TraceSet::Step& step : std::exchange(trace.steps, {})) {
+    if ((kinds.masks[step.path_index] & GetKindBit(step.kind)) == 0 ||
+        !step_hashes.insert(absl::HashOf(step.path_index, step.kind, step.offset)).second) {
       continue;
     }
     step.length = std::min(step.length, TraceModel::kMaxBytesPerTrace - byte_count);
     byte_count += step.length;
-    trace.steps.push_back(std::move(step));
+    trace.steps.push_back(step);
+    if (byte_count < TraceModel::kMaxBytesPerTrace) continue;
+    trace.attributes.is_truncated = true;
+    break;
   }
-  const int64_t valid_count = CountReads(trace.steps);
+  const int64_t valid_count = CountReads(trace);
   if (valid_count == 0 || 2 * valid_count < reported_count) {
     return InvalidArgumentError("only {} of the {} reported reads match the current revision",
                                 valid_count, reported_count);
   }
   if (valid_count < reported_count) trace.attributes.is_exact = false;
-  RemovePrivateSteps(trace.steps);
-  if (trace.attributes.is_exact) return OkStatus();
+  RemovePrivateSteps(set);
   // Remove the absent names of an exhaustive scan. Its worker inferred them from other traces, and
   // IsScan would fail with them.
-  ZENITH_ASSIGN_OR_RETURN(const bool is_exhaustive, IsExhaustive(lookup, trace.steps));
-  std::erase_if(trace.steps, [&](const ProfileStep& step) {
-    return is_exhaustive && step.kind == StepKind::kAbsent;
-  });
+  if (!set.traces.front().attributes.is_exact && IsExhaustive(set, kinds.listed_name_count)) {
+    std::erase_if(set.traces.front().steps,
+                  [](const TraceSet::Step& step) { return step.kind == StepKind::kAbsent; });
+  }
   return OkStatus();
 }
 

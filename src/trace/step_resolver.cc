@@ -16,7 +16,8 @@ Status ScaleRange(const TreeReader& reader, const Entry& file, uint64_t old_size
   const uint64_t end = ScaleOffset(offset + length, old_size, file.size);
   ZENITH_ASSIGN_OR_RETURN(
       const auto extents,
-      reader.GetExtents(file, begin, std::clamp<uint64_t>(end - begin, 1, TraceModel::kMaxBytesPerTrace)));
+      reader.GetExtents(file, begin,
+                        std::clamp<uint64_t>(end - begin, 1, TraceModel::kMaxBytesPerTrace)));
   offset = extents.front().file_offset;
   length = extents.back().file_offset + extents.back().extent.length - offset;
   return OkStatus();
@@ -92,8 +93,9 @@ StatusOr<ResolvedDirectory> StepResolver::ResolveUnits(const TreeReader& reader,
   const auto resolve_unit = [&](uint32_t index) -> Status {
     const auto& [offset, length, path_index, traces, kind] = model.units()[index];
     ResolvedUnit unit{index, kind, nullptr, offset, length};
-    ZENITH_ASSIGN_OR_RETURN(const bool is_found, ResolveName(reader, result.directory,
-                                                             model.paths().GetName(path_index), unit));
+    ZENITH_ASSIGN_OR_RETURN(
+        const bool is_found,
+        ResolveName(reader, result.directory, model.paths().GetName(path_index), unit));
     if (!is_found) return OkStatus();
     if (kind == StepKind::kRead) {
       ZENITH_RETURN_IF_ERROR(ScaleRange(reader, *unit.entry, model.paths().GetFileSize(path_index),
@@ -126,7 +128,8 @@ StatusOr<std::optional<ResolvedStep>> StepResolver::ResolvePath(const TreeReader
   ZENITH_ASSIGN_OR_RETURN(const ResolvedDirectory parent, FindDirectory(reader, path.prefix));
   if (parent.directory == nullptr) return std::nullopt;
   ResolvedUnit unit{.kind = step.kind};
-  ZENITH_ASSIGN_OR_RETURN(const bool is_found, ResolveName(reader, parent.directory, path.name, unit));
+  ZENITH_ASSIGN_OR_RETURN(const bool is_found,
+                          ResolveName(reader, parent.directory, path.name, unit));
   if (!is_found) return std::nullopt;
   path.prefix = parent.prefix;
   if (unit.entry != nullptr && !is_listing) path.name = unit.entry->name;

@@ -22,9 +22,9 @@ struct StoredTrace {
   // An estimated similarity has a standard deviation of at most 0.045.
   static constexpr size_t kSketchSize = 128;
 
-  explicit StoredTrace(const Trace& trace);
+  StoredTrace(const TraceSet& traces, size_t trace_index);
 
-  Trace DecodeTrace() const;
+  TraceSet DecodeTrace() const;
   uint64_t EstimateMemoryBytes() const;
 
   TraceRecord record;
@@ -40,7 +40,7 @@ struct StoredTrace {
   bool is_scan = false;
 };
 
-// Returns 16 hexadecimal digits that identify a trace to users. They depend only on `steps`.
-std::string ComputeTraceDigest(const Profile& steps);
+// Returns 16 hexadecimal digits that identify a trace to users. They depend only on its steps.
+std::string ComputeTraceDigest(const TraceSet& set, size_t trace_index);
 
 }  // namespace zenith

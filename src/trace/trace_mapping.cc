@@ -83,7 +83,8 @@ class TraceMapper {
   uint32_t AddPath(const PathTable& paths, uint32_t index, StepKind kind) {
     const uint64_t size = kind == StepKind::kRead ? paths.GetFileSize(index) : 0;
     const auto [prefix, name] = paths.GetSplitPath(index);
-    const auto [found, is_new] = path_indexes_.try_emplace({prefix, name, kind, size}, paths_.size());
+    const auto [found, is_new] =
+        path_indexes_.try_emplace({prefix, name, kind, size}, paths_.size());
     if (is_new) {
       paths_.push_back({.old_path = paths.GetPath(index), .kind = kind, .old_size = size});
       states_.emplace_back();
@@ -193,7 +194,8 @@ class TraceMapper {
   MappedTraceSet result_;
   std::deque<MappedPath>& paths_ = result_.paths;
   std::vector<PathState> states_;  // By index in paths_.
-  absl::flat_hash_map<std::tuple<std::string_view, std::string_view, StepKind, uint64_t>, uint32_t> path_indexes_;
+  absl::flat_hash_map<std::tuple<std::string_view, std::string_view, StepKind, uint64_t>, uint32_t>
+      path_indexes_;
 };
 
 }  // namespace
@@ -202,18 +204,20 @@ StatusOr<MappedTraceSet> MapTraces(const MappingContext& context, std::span<cons
   return TraceMapper(context).MapSets(sets);
 }
 
-std::vector<Trace> ExpandMappedTraces(const MappedTraceSet& mapped, std::string_view release) {
-  std::vector<Trace> traces;
+TraceSet BuildMappedSet(const MappedTraceSet& mapped, std::string_view release) {
+  PathInterner paths;
+  std::vector<TraceSet::Member> traces;
   for (const auto& [steps, attributes] : mapped.traces) {
-    Trace& trace = traces.emplace_back(Trace{.attributes = attributes});
+    traces.push_back({{}, attributes});
     for (const auto& [path_index, kind, offset, length] : steps) {
       const MappedPath& path = mapped.paths[path_index];
       if (!IsAtOrBelow(path.path, release)) continue;
-      trace.steps.push_back(
-          {std::string(GetRelativePath(path.path, release)), path.size, offset, length, kind});
+      traces.back().steps.push_back(InternStep(
+          paths,
+          {std::string(GetRelativePath(path.path, release)), path.size, offset, length, kind}));
     }
   }
-  return traces;
+  return MakeTraceSet(paths.table(), std::move(traces));
 }
 
 }  // namespace zenith

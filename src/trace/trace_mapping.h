@@ -41,7 +41,7 @@ struct MappedPath {
   bool IsRebuilt() const { return old_size != size; }
 
   std::string old_path;  // In the traces; empty for an added file.
-  std::string path;           // From the root.
+  std::string path;      // From the root.
   StepKind kind = StepKind::kRead;
   uint64_t old_size = 0;
   uint64_t size = 0;
@@ -63,6 +63,6 @@ struct MappedTraceSet {
 StatusOr<MappedTraceSet> MapTraces(const MappingContext& context, std::span<const TraceSet> sets);
 
 // Returns the traces of `mapped` without their steps outside `release`, and relative to it.
-std::vector<Trace> ExpandMappedTraces(const MappedTraceSet& mapped, std::string_view release);
+TraceSet BuildMappedSet(const MappedTraceSet& mapped, std::string_view release);
 
 }  // namespace zenith

@@ -134,7 +134,7 @@ class TraceMappingTest : public testing::Test {
                                             {&set, 1})
                                       .value();
     predicted_files_ = mapped.predicted_files;
-    return ExpandMappedTraces(mapped, "release").front();
+    return ExpandTrace(BuildMappedSet(mapped, "release"), 0);
   }
 
   // Returns the mapped read of the function at `index`.

@@ -82,7 +82,8 @@ bool TraceModel::CutUnits(std::span<const TraceSet::Member> traces) {
   for (uint32_t path_index = 0; path_index < paths_.size(); ++path_index) {
     first_units_.push_back(units_.size());
     boundaries.clear();
-    for (uint32_t index = begin_indexes[path_index]; index < begin_indexes[path_index + 1]; ++index) {
+    for (uint32_t index = begin_indexes[path_index]; index < begin_indexes[path_index + 1];
+         ++index) {
       const auto trace = static_cast<uint8_t>(sorted_steps[index] % kMaxTracesPerSet);
       const TraceSet::Step& step = traces[trace].steps[sorted_steps[index] / kMaxTracesPerSet];
       boundaries.push_back({step.offset, step.kind, trace, 1});

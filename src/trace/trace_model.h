@@ -66,7 +66,9 @@ class TraceModel {
   std::span<const uint32_t> GetOrder(size_t trace) const { return traces_[trace].order; }
 
   // Returns the index of `unit` in GetOrder(trace), which must hold it.
-  uint32_t GetPosition(size_t trace, uint32_t unit) const { return positions_[GetPositionIndex(trace, unit)]; }
+  uint32_t GetPosition(size_t trace, uint32_t unit) const {
+    return positions_[GetPositionIndex(trace, unit)];
+  }
 
   // Returns the traces that read a part of the file at `path_index`.
   TraceMask GetReaders(uint32_t path_index) const { return readers_[path_index]; }
@@ -85,7 +87,9 @@ class TraceModel {
   uint64_t GetCostBytes(uint32_t index, uint32_t end_index) const {
     return cost_sums_[end_index] - cost_sums_[index];
   }
-  uint32_t GetDirectory(uint32_t unit) const { return paths_.GetDirectory(units_[unit].path_index); }
+  uint32_t GetDirectory(uint32_t unit) const {
+    return paths_.GetDirectory(units_[unit].path_index);
+  }
   ProfileStep GetStep(uint32_t unit) const;
 
   uint64_t EstimateMemoryBytes() const;

@@ -28,6 +28,8 @@ inline constexpr double kMinAscendingFraction = 0.97;
 // Loaders, compilers and interpreters search for their files, so they look up absent names. The
 // report of a scan has only those that its worker has inferred from their traces.
 inline constexpr double kMaxAbsentFraction = 0.05;
+// An exhaustive scan touches this fraction of the names that it lists.
+inline constexpr double kMinExhaustiveFraction = 0.85;
 
 // Matching a report with a release's traces.
 

@@ -93,15 +93,15 @@ StatusOr<ObjectRef> ReleaseTable::WriteBundle(const std::string& release, Releas
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
                           PathLookup(tree_.reader, tree_.root).FindEntry(release));
   history.SortTraces();
-  const std::vector<Trace> traces = history.ListTraces();
-  if (traces.empty() || !IsDirectory(directory.get())) return ObjectRef();
+  TraceSet set = history.ListTraces();
+  if (set.traces.empty() || !IsDirectory(directory.get())) return ObjectRef();
   // Only an inherited, inexact trace can lack reads of its job, since a report includes its misses.
   const bool has_predicted_trace = std::ranges::any_of(
       history.ListRecords(),
       [](const TraceRecord& record) { return record.is_inherited && !record.attributes.is_exact; });
   ZENITH_ASSIGN_OR_RETURN(
       const TraceBundle bundle,
-      BuildBundle(tree_.loader, directory, traces,
+      BuildBundle(tree_.loader, directory, std::move(set),
                   has_predicted_trace && !IsPackageTree(index_.releases, release)));
   const std::string bytes = EncodeTraceBundle(bundle);
   ZENITH_RETURN_IF_ERROR(DecodeTraceBundle(bytes).status());  // Checks the format's limits.

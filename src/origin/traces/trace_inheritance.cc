@@ -54,32 +54,32 @@ Status TraceInheritance::UpgradePackages(const std::string& release,
                           std::bind_front(&TraceInheritance::GetCreationRevision, this));
   if (upgrades.empty()) return OkStatus();
   const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
-  ZENITH_ASSIGN_OR_RETURN(auto traces, MapToUpgrades(release, history->ListTraces(), upgrades));
-  history->UpgradeTraces(std::move(traces), GetUnixSeconds());
+  ZENITH_ASSIGN_OR_RETURN(const TraceSet traces,
+                          MapToUpgrades(release, history->ListTraces(), upgrades));
+  history->UpgradeTraces(traces, GetUnixSeconds());
   table_.RecordNewSteps(release, history);
   recent_commits_.back().upgrades_by_tree[release] = upgrades;
   return OkStatus();
 }
 
-StatusOr<std::vector<Trace>> TraceInheritance::MapToUpgrades(
-    const std::string& release, std::vector<Trace> traces, const PackageUpgrades& upgrades) const {
-  for (Trace& trace : traces) RenamePackages(upgrades, trace);
-  const TraceSet renamed = BuildTraceSet(traces);
+StatusOr<TraceSet> TraceInheritance::MapToUpgrades(const std::string& release, TraceSet traces,
+                                                   const PackageUpgrades& upgrades) const {
+  const TraceSet renamed = RenamePackages(upgrades, std::move(traces));
   ZENITH_ASSIGN_OR_RETURN(const MappedTraceSet mapped,
                           MapTraces({tree_.reader, {tree_.root, release}}, {&renamed, 1}));
-  return ExpandMappedTraces(mapped, release);
+  return BuildMappedSet(mapped, release);
 }
 
 Status TraceInheritance::UpgradeReport(const ObjectRef& root, const std::string& release,
-                                       Trace& trace) const {
+                                       TraceSet& set) const {
   auto commit = std::ranges::find_if(recent_commits_, [&](const Commit& item) {
     return item.old_root == root && GetMonotonicTime() < item.time + kMaxReportDelay;
   });
   for (; commit != recent_commits_.end(); ++commit) {
     const auto found = commit->upgrades_by_tree.find(release);
     if (found == commit->upgrades_by_tree.end()) continue;
-    ZENITH_ASSIGN_OR_RETURN(auto traces, MapToUpgrades(release, {trace}, found->second));
-    if (!traces.empty() && !traces.front().steps.empty()) trace = std::move(traces.front());
+    ZENITH_ASSIGN_OR_RETURN(TraceSet upgraded, MapToUpgrades(release, set, found->second));
+    if (upgraded.CountSteps() > 0) set = std::move(upgraded);
   }
   return OkStatus();
 }
@@ -198,17 +198,17 @@ Status TraceInheritance::ApplySuccession(const Succession& succession, const Ent
   ZENITH_ASSIGN_OR_RETURN(MappedTraceSet mapped, MapTraces(context, {&bundle.set, 1}));
   if (release != predecessor) mapped.predicted_files.merge(predicted_files_.LoadFiles(release));
   predicted_files_.StoreFiles(release, mapped.predicted_files);
-  std::vector<Trace> traces = ExpandMappedTraces(mapped, release);
+  const TraceSet traces = BuildMappedSet(mapped, release);
   const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
   const auto target = releases.find(release);
   std::optional<std::string> recorded_predecessor = predecessor;
   if (release == predecessor) {
-    history->ReplaceSteps(std::move(traces));
+    history->ReplaceSteps(traces);
     // Keep the recorded predecessor after a change in place, so that sites that have run only that
     // predecessor still prefetch this release.
     if (target->second.predecessor) recorded_predecessor.reset();
   } else {
-    history->AddInheritedTraces(std::move(traces));
+    history->AddInheritedTraces(traces);
   }
   table_.RecordNewSteps(release, history, recorded_predecessor);
   inheritance_count.Increment();

@@ -24,9 +24,9 @@ class TraceInheritance {
   StatusOr<std::vector<std::string>> ApplyCommit(const ObjectRef& old_catalog,
                                                  const EntryPtr& old_root);
 
-  // Applies to `trace` the package upgrades that have overtaken its report, whose job ran on the
+  // Applies to `set` the package upgrades that have overtaken its report, whose job ran on the
   // root catalog `root`. Otherwise that report would undo them.
-  Status UpgradeReport(const ObjectRef& root, const std::string& release, Trace& trace) const;
+  Status UpgradeReport(const ObjectRef& root, const std::string& release, TraceSet& set) const;
 
   // Call after reports have changed the traces of `changed_releases`, and the table has been
   // flushed. `new_releases` are those among them that had none before.
@@ -49,8 +49,8 @@ class TraceInheritance {
   Status ApplySuccession(const Succession& succession, const EntryPtr& old_root);
   // If `release` is a package tree, moves its traces to the packages' successors.
   Status UpgradePackages(const std::string& release, std::span<const Succession> successions);
-  StatusOr<std::vector<Trace>> MapToUpgrades(const std::string& release, std::vector<Trace> traces,
-                                             const PackageUpgrades& upgrades) const;
+  StatusOr<TraceSet> MapToUpgrades(const std::string& release, TraceSet traces,
+                                   const PackageUpgrades& upgrades) const;
 
   TraceStore& store_;
   const TracedTree& tree_;

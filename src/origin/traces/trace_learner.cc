@@ -165,13 +165,14 @@ Status TraceLearner::FollowHead() {
 
 Status TraceLearner::LearnReport(TraceReport report) {
   if (tree_.root == nullptr) return UnavailableError("the origin has no revision yet");
-  Trace& trace = report.trace;
-  ZENITH_RETURN_IF_ERROR(ValidateTrace(tree_.reader, tree_.root, trace));
-  ZENITH_ASSIGN_OR_RETURN(auto pieces,
-                          SplitIntoReleases(tree_.reader, tree_.root, std::move(trace.steps)));
-  trace.attributes.last_report_unix_seconds = GetUnixSeconds();
-  for (auto& [release, steps] : pieces) {
-    Trace piece{std::move(steps), trace.attributes};
+  static Counter& truncated_count = GetCounter("zenith_trace_truncated_reports_total",
+                                               "Valid reports of jobs that exceeded a limit.");
+  ZENITH_RETURN_IF_ERROR(ValidateTrace(tree_.reader, tree_.root, report.set));
+  TraceAttributes& attributes = report.set.traces.front().attributes;
+  if (attributes.is_truncated) truncated_count.Increment();
+  attributes.last_report_unix_seconds = GetUnixSeconds();
+  ZENITH_ASSIGN_OR_RETURN(auto pieces, SplitIntoReleases(tree_.reader, tree_.root, report.set));
+  for (auto& [release, piece] : pieces) {
     ZENITH_RETURN_IF_ERROR(inheritance_.UpgradeReport(report.root, release, piece));
     LearnTrace(report.report_id, release, piece);
   }
@@ -179,9 +180,10 @@ Status TraceLearner::LearnReport(TraceReport report) {
   return OkStatus();
 }
 
-void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, const Trace& trace) {
-  Contribution contribution{.step_count = trace.steps.size()};
-  for (const ProfileStep& step : trace.steps) contribution.byte_count += step.length;
+void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, const TraceSet& set) {
+  Contribution contribution{.step_count = set.CountSteps()};
+  for (const TraceSet::Step& step : set.traces.front().steps)
+    contribution.byte_count += step.length;
   const size_t key = absl::HashOf(report_id, release);
   if (const Contribution* earlier = contributions_.Find(key)) {
     // Ignore a report that is no larger than `earlier`, since reports can arrive out of order.
@@ -198,7 +200,7 @@ void TraceLearner::LearnTrace(uint64_t report_id, const std::string& release, co
   const ReleaseTable::HistoryPtr history = table_.OpenHistory(release);
   const bool is_new_release = history->ListRecords().empty();
   const auto [trace_id, has_changed_steps, is_candidate] =
-      history->AddReport(trace, contribution.trace_id, tokens.HasToken(now));
+      history->AddReport(set, contribution.trace_id, tokens.HasToken(now));
   contribution.trace_id = trace_id;
   contributions_.InsertOrAssign(key, contribution);
   if (!has_changed_steps) {

@@ -43,7 +43,7 @@ class TraceLearner {
   Status SaveState() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status FollowHead() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status LearnReport(TraceReport report) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void LearnTrace(uint64_t report_id, const std::string& release, const Trace& trace)
+  void LearnTrace(uint64_t report_id, const std::string& release, const TraceSet& set)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Repository& repository_;

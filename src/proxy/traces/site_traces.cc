@@ -168,9 +168,9 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
 
 void SiteTraces::ConsumeReport(const HttpRequest& request, const TraceReport& report) {
   absl::flat_hash_set<std::string_view> directories;
-  for (const ProfileStep& step : report.trace.steps) {
+  for (const TraceSet::Step& step : report.set.traces.front().steps) {
     if (directories.size() >= kMaxDirectoriesPerReport) break;
-    std::string_view path = GetDirectoryPath(step.path);
+    std::string_view path = GetDirectoryPath(report.set.paths.GetSplitPath(step.path_index).prefix);
     while (step.kind == StepKind::kRead && directories.insert(path).second) {
       path = GetDirectoryPath(path);
     }

@@ -8,8 +8,7 @@ namespace zenith {
 namespace {
 
 // Returns the size of the smallest directory that holds the release and the sorted `paths`.
-StatusOr<uint64_t> GetReleaseBytes(const MappingContext& context,
-                                   const PathTable& paths) {
+StatusOr<uint64_t> GetReleaseBytes(const MappingContext& context, const PathTable& paths) {
   if (paths.size() == 0) return 0;
   ZENITH_ASSIGN_OR_RETURN(TreePath directory, ParseTreePath(context.release.path));
   for (const std::string& text : {paths.GetPath(0), paths.GetPath(paths.size() - 1)}) {

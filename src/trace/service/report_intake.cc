@@ -83,11 +83,13 @@ bool ReportIntake::AdmitReport(const std::string& body, const TraceReport& repor
   // Drop a repeated `body`. That also ends a forwarding loop between replicas that are each other's
   // upstream.
   if (!body_hashes_.Insert(absl::HashOf(body))) return false;
-  Footprint footprint = Footprint(report.trace.steps).BuildSketch(kGroupSketchSize);
-  const bool is_exact = report.trace.attributes.is_exact;
+  const TraceSet::Member& trace = report.set.traces.front();
+  Footprint footprint = Footprint(report.set.paths, trace.steps).BuildSketch(kGroupSketchSize);
+  const bool is_exact = trace.attributes.is_exact;
   auto group = std::ranges::find_if(groups_, [&](const ReportGroup& candidate) {
     return candidate.is_exact == is_exact && candidate.root == report.root &&
-           footprint.EstimateSimilarity(candidate.footprint, kGroupSketchSize) >= kMinGroupSimilarity;
+           footprint.EstimateSimilarity(candidate.footprint, kGroupSketchSize) >=
+               kMinGroupSimilarity;
   });
   if (group == groups_.end()) {
     if (groups_.size() == kMaxReportGroupCount) groups_.pop_front();

@@ -11,16 +11,16 @@ struct MemoryShare {
   // Below max_mib, the size is proportional to this and to the limit.
   uint64_t weight_mib = max_mib;
 };
-inline constexpr MemoryShare kCatalogMemory{48};       // Decoded catalogs and extent pages.
-inline constexpr MemoryShare kDecodedBlockMemory{32};  // Plus what catalogs leave unused.
-inline constexpr MemoryShare kFetchedBlockMemory{24};  // Verified blocks, still compressed.
-inline constexpr MemoryShare kWriteBacklogMemory{40};  // Blocks on their way to the disk cache.
-inline constexpr MemoryShare kRecorderMemory{64};      // The traces that jobs record.
-inline constexpr MemoryShare kPeerUploadMemory{32};    // Blocks on their way to other workers.
-inline constexpr MemoryShare kPageMapMemory{8};        // The model of the page cache.
-inline constexpr MemoryShare kWatchMemory{16, 8};      // Preloaded files that are not read yet.
-inline constexpr MemoryShare kCacheIndexMemory{128};   // The index of the disk cache.
-inline constexpr MemoryShare kHistoryMemory{128, 16};  // The reads that heuristics remember.
+inline constexpr MemoryShare kCatalogMemory{48};        // Decoded catalogs and extent pages.
+inline constexpr MemoryShare kDecodedBlockMemory{32};   // Plus what catalogs leave unused.
+inline constexpr MemoryShare kFetchedBlockMemory{24};   // Verified blocks, still compressed.
+inline constexpr MemoryShare kWriteBacklogMemory{40};   // Blocks on their way to the disk cache.
+inline constexpr MemoryShare kRecorderMemory{128, 64};  // The traces that jobs record.
+inline constexpr MemoryShare kPeerUploadMemory{32};     // Blocks on their way to other workers.
+inline constexpr MemoryShare kPageMapMemory{8};         // The model of the page cache.
+inline constexpr MemoryShare kWatchMemory{16, 8};       // Preloaded files that are not read yet.
+inline constexpr MemoryShare kCacheIndexMemory{128};    // The index of the disk cache.
+inline constexpr MemoryShare kHistoryMemory{128, 16};   // The reads that heuristics remember.
 // These shrink last, because without them a job sends a request for every file.
 inline constexpr MemoryShare kPrefetchWindowMemory{24, 48};  // Blocks waiting to be preloaded.
 inline constexpr MemoryShare kPreloadBlockMemory{12, 24};    // Decoded, in the preload process.

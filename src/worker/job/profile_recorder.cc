@@ -9,24 +9,17 @@ namespace zenith {
 
 void ProfileRecorder::ObserveAccess(const Access& access) {
   const MutexLock lock(mutex_);
-  if (is_truncated_) return;
   recorder_.RecordStep(MakeStep(access));
-  if (recorder_.step_count() < kMaxRecordedSteps) return;
-  // Each page is one step, so only the count after merging may end the recording.
-  const Profile steps = recorder_.BuildSteps();
-  recorder_ = {};
-  for (const ProfileStep& step : steps) recorder_.RecordStep(step);
-  is_truncated_ = steps.size() > kMaxRecordedSteps - kMaxProfileSteps;
 }
 
 bool ProfileRecorder::NeedsExactPages(const Access& read) {
   const MutexLock lock(mutex_);
-  return !is_truncated_ && recorder_.IsMostlyReadAhead(MakeStep(read));
+  return !recorder_.is_truncated() && recorder_.IsMostlyReadAhead(MakeStep(read));
 }
 
 bool ProfileRecorder::IsTruncated() const {
   const MutexLock lock(mutex_);
-  return is_truncated_;
+  return recorder_.is_truncated();
 }
 
 TreePath ProfileRecorder::GetCommonDirectory() const {
@@ -44,9 +37,9 @@ TreePath ProfileRecorder::GetCommonDirectory() const {
 Profile ProfileRecorder::BuildProfile(const TreePath& release) const {
   const MutexLock lock(mutex_);
   Profile profile;
-  Profile steps = recorder_.BuildSteps();
-  RemovePrivateSteps(steps);
-  for (ProfileStep& step : steps) {
+  TraceSet set = recorder_.BuildSet();
+  RemovePrivateSteps(set);
+  for (ProfileStep& step : ExpandTrace(set, 0).steps) {
     const StatusOr<TreePath> path = ParseTreePath(step.path);
     if (!path.ok()) continue;
     const size_t common_depth = GetCommonDepth(release, *path);

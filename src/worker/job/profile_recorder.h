@@ -32,7 +32,6 @@ class ProfileRecorder final : public AccessObserver {
   std::atomic<bool> allows_read_ahead_ = true;
   mutable Mutex mutex_;
   TraceRecorder recorder_ ABSL_GUARDED_BY(mutex_);
-  bool is_truncated_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace zenith

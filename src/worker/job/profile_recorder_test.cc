@@ -6,7 +6,7 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kPageBytes = 4 * kKiB;
-constexpr uint64_t kFileBytes = 8 * kGiB;
+constexpr uint64_t kFileBytes = 64 * kGiB;
 
 void ReadPage(ProfileRecorder& recorder, std::string_view path, uint64_t page_index) {
   static const EntryPtr entry = std::make_shared<Entry>(Entry{.size = kFileBytes});
@@ -18,7 +18,7 @@ void ReadPage(ProfileRecorder& recorder, std::string_view path, uint64_t page_in
 }
 
 TEST(ProfileRecorderTest, RecordsMorePagesThanTheStepLimitFromInterleavedReaders) {
-  constexpr uint64_t kPageCount = kMaxRecordedSteps / 2 + 1000;
+  constexpr uint64_t kPageCount = TraceRecorder::kMaxStepCount / 2 + 1000;
   ProfileRecorder recorder;
   for (uint64_t index = 0; index < kPageCount; ++index) {
     ReadPage(recorder, "ascending", index);
@@ -34,7 +34,8 @@ TEST(ProfileRecorderTest, RecordsMorePagesThanTheStepLimitFromInterleavedReaders
 
 TEST(ProfileRecorderTest, ReportsThatUnmergeableStepsEndedTheRecording) {
   ProfileRecorder recorder;
-  for (uint64_t index = 0; index < kMaxRecordedSteps; ++index) ReadPage(recorder, "a", 2 * index);
+  for (uint64_t index = 0; index < TraceRecorder::kMaxStepCount; ++index)
+    ReadPage(recorder, "a", 2 * index);
   EXPECT_TRUE(recorder.IsTruncated());
 }
 

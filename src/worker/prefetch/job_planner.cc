@@ -90,8 +90,7 @@ void JobPlanner::HandleSearchProgress(const ReleaseTracesPtr& traces) {
 }
 
 bool JobPlanner::IsRecording() const {
-  return recorder_ &&
-         recorder_->step_count() < (is_running_job_ ? kMaxRecordedSteps : kMaxStepsBeforeJob);
+  return recorder_ && (is_running_job_ || recorder_->step_count() < kMaxStepsBeforeJob);
 }
 
 void JobPlanner::ObserveAccess(const Access& access) {
@@ -185,7 +184,7 @@ bool JobPlanner::NeedsExactPages(const Access& read) {
 
 uint64_t JobPlanner::GetRecorderBytes() const {
   const MutexLock lock(mutex_);
-  return recorder_ ? recorder_->memory_bytes() : 0;
+  return recorder_ ? recorder_->EstimateMemoryBytes() : 0;
 }
 
 uint64_t JobPlanner::LimitHistory(uint64_t max_bytes) {
@@ -194,20 +193,20 @@ uint64_t JobPlanner::LimitHistory(uint64_t max_bytes) {
   return heuristics_->GetHistoryBytes();
 }
 
-std::optional<TraceReport> JobPlanner::TakeReport(bool is_final) {
+std::optional<TraceReport> JobPlanner::TakeReport(bool is_final, bool is_truncated) {
   MutexLock lock(mutex_);
   std::optional<TraceReport> report;
   if (recorder_ && is_running_job_ &&
-      recorder_->step_count() >=
-          reported_step_count_ + reported_step_count_ / 32 + kMinReportedSteps) {
+      (is_truncated || recorder_->step_count() >=
+                           reported_step_count_ + reported_step_count_ / 32 + kMinReportedSteps)) {
     reported_step_count_ = recorder_->step_count();
-    report = {options_.random_id,
-              options_.tree.revision.root,
-              {recorder_->BuildSteps(), {.is_exact = is_exact_}}};
+    report = {options_.random_id, options_.tree.revision.root, recorder_->BuildSet()};
+    report->set.traces.front().attributes.is_exact = is_exact_;
+    report->set.traces.front().attributes.is_truncated |= is_truncated;
   }
-  if (is_final) recorder_.reset();
+  if (is_final || is_truncated) recorder_.reset();
   lock.unlock();
-  if (report) RemovePrivateSteps(report->trace.steps);
+  if (report) RemovePrivateSteps(report->set);
   return report;
 }
 

@@ -40,8 +40,8 @@ class JobPlanner {
   uint64_t LimitHistory(uint64_t max_bytes);
 
   // Returns a report if the trace has grown by much since the last one. With `is_final`, recording
-  // ends and its memory is freed.
-  std::optional<TraceReport> TakeReport(bool is_final);
+  // ends and its memory is freed. With `is_truncated`, it ends although the job goes on.
+  std::optional<TraceReport> TakeReport(bool is_final, bool is_truncated);
 
  private:
   struct DeferredAccess {

@@ -45,7 +45,7 @@ class JobPlannerTest : public ClientFixture {
     proxy_.SetFault([this](const HttpRequest& request, HttpResponse&) {
       if (request.method == "POST" && request.path == kTracesUrlPath) {
         const MutexLock lock(report_mutex_);
-        report_ = DecodeTraceReport(request.body).value().trace;
+        report_ = ExpandTrace(DecodeTraceReport(request.body).value().set, 0);
       }
       return true;
     });

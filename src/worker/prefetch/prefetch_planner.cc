@@ -107,7 +107,8 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
     const bool is_over_limit = recorder_bytes + own_bytes > GetShareBytes(kRecorderMemory);
     if (!is_over_limit) recorder_bytes += own_bytes;
     if (has_ended || is_over_limit || idle_time > kReportDelay) {
-      if (const auto report = planner->TakeReport(has_ended || is_over_limit)) SendReport(*report);
+      if (const auto report = planner->TakeReport(has_ended, is_over_limit && !has_ended))
+        SendReport(*report);
     }
     if (!has_ended) continue;
     const MutexLock erase_lock(mutex_);
@@ -122,10 +123,13 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
 void PrefetchPlanner::SendReport(const TraceReport& report) {
   static Counter& report_count =
       GetCounter("zenith_client_trace_reports_total", "Traces that a server accepted.");
+  if (report.set.traces.front().attributes.is_truncated) {
+    LogWarning("a job exceeds the limits for recording; its trace ends after {} steps",
+               report.set.CountSteps());
+  }
   std::string bytes = EncodeTraceReport(report);
   MutexLock lock(mutex_);
-  if (bytes.size() > kMaxTraceMessageBytes || unanswered_report_count_ == kMaxUnansweredReports)
-    return;
+  if (unanswered_report_count_ == kMaxUnansweredReports) return;
   ++unanswered_report_count_;
   lock.unlock();
   context_.fetcher().SendRequest(

@@ -76,9 +76,11 @@ DirectorySteps MakeSteps(const ChunkOptions& options, ResolvedDirectory resolved
       group.steps.push_back({Kind::kRange, group.directory, std::move(entry), offset, length,
                              IsFileReadWhole(model, unit), unit});
     } else {
-      const std::string_view name = entry ? "" : model.paths().GetName(model.units()[unit].path_index);
-      group.steps.push_back(
-          {.directory = group.directory, .entry = std::move(entry), .absent_name = std::string(name)});
+      const std::string_view name =
+          entry ? "" : model.paths().GetName(model.units()[unit].path_index);
+      group.steps.push_back({.directory = group.directory,
+                             .entry = std::move(entry),
+                             .absent_name = std::string(name)});
     }
   }
   return group;

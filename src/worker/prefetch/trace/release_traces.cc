@@ -48,7 +48,8 @@ std::pair<uint32_t, uint32_t> ReleaseTraces::FindUnits(const ProfileStep& step) 
   const std::optional<uint32_t> index = FindPath(step.path, step.kind == StepKind::kListing);
   if (!index) return {};
   if (step.kind != StepKind::kRead) return model.FindUnits({*index, step.kind});
-  const uint64_t offset = ScaleOffset(step.offset, step.file_size, model.paths().GetFileSize(*index));
+  const uint64_t offset =
+      ScaleOffset(step.offset, step.file_size, model.paths().GetFileSize(*index));
   return model.FindUnits({*index, step.kind, offset, step.length});
 }
 

@@ -1,7 +1,7 @@
 // Turns the accesses of one job into a trace.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <string>
@@ -12,40 +12,52 @@
 
 namespace zenith {
 
-// Before merging, which at least halves the steps of a job that opens many files.
-inline constexpr size_t kMaxRecordedSteps = 3 * kMaxProfileSteps;
-
 ProfileStep MakeStep(const Access& access);
 
-// Paths start at the root and have no leading slash. Not thread-safe.
+// Paths start at the root and have no leading slash. Takes about 45 bytes and the name for each
+// small file. Not thread-safe.
 class TraceRecorder {
  public:
+  // Before merging, which halves the steps of a job that looks up and reads many files.
+  static constexpr size_t kMaxStepCount = 2 * kMaxTraceSetSteps;
+
   void RecordStep(const ProfileStep& step);
 
   // True if `read` probably serves one page fault, so that most of it is the kernel's read-ahead.
   bool IsMostlyReadAhead(const ProfileStep& read) const;
 
-  // Merges the adjacent reads of each file, and leaves out repetitions and the lookups that other
-  // steps imply.
-  Profile BuildSteps() const;
+  // Returns one trace. Merges the adjacent reads of each file, and leaves out the lookups of files
+  // that are read.
+  TraceSet BuildSet() const;
 
-  size_t step_count() const { return steps_.size(); }
-  uint64_t memory_bytes() const { return memory_bytes_; }
+  // Repetitions of a whole read or of a metadata step do not count.
+  size_t step_count() const { return step_count_; }
+  bool is_truncated() const { return steps_.size() == kMaxStepCount; }
+  uint64_t EstimateMemoryBytes() const;
 
  private:
-  struct PathState {
-    uint32_t index = 0;
-    uint64_t file_size = 0;
-    // The latest run of reads in ascending order.
-    uint64_t run_begin_offset = 0;
-    uint64_t run_end_offset = 0;
+  struct Step {
+    uint32_t path_index = 0;
+    uint32_t kind : 2 = 0;
+    // For a read of a part of a file: one more than its index in ranges_. Otherwise 0.
+    uint32_t range_number : 30 = 0;
   };
-  using PathMap = absl::node_hash_map<std::string, PathState>;
+  struct Range {
+    uint64_t begin_offset = 0;
+    uint64_t end_offset = 0;
+  };
+  struct LargeFile {
+    Range run;                       // The latest run of reads in ascending order.
+    uint32_t last_range_number = 0;  // As in Step. Adjacent reads extend that range.
+  };
 
-  PathMap states_by_path_;
-  std::vector<const PathMap::value_type*> paths_;
-  std::vector<TraceSet::Step> steps_;
-  uint64_t memory_bytes_ = 0;
+  PathInterner paths_;
+  // By path. Bit i is set once it has a step of StepKind i that is no partial read.
+  std::vector<uint8_t> recorded_kinds_;
+  std::vector<Step> steps_;
+  std::vector<Range> ranges_;
+  absl::flat_hash_map<size_t, LargeFile> large_files_;  // By the hash of the path.
+  size_t step_count_ = 0;
 };
 
 }  // namespace zenith

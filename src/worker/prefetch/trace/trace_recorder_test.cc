@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "trace/report_validation.h"
+#include "worker/content/memory_budget.h"
 
 namespace zenith {
 namespace {
@@ -22,7 +23,31 @@ TEST(TraceRecorderTest, MergesPagesAndDropsTheLookupOfAFileThatIsRead) {
                                          {"a", 90, 0, 10}}) {
     recorder.RecordStep(step);
   }
-  EXPECT_EQ(recorder.BuildSteps(), (Profile{{"a", 90, 0, 20}, absent, {"a", 90, 50, 10}}));
+  EXPECT_EQ(ExpandTrace(recorder.BuildSet(), 0).steps,
+            (Profile{{"a", 90, 0, 20}, absent, {"a", 90, 50, 10}}));
+}
+
+TEST(TraceRecorderTest, AMillionFilesFitTheMemoryForRecording) {
+  TraceRecorder recorder;
+  for (int index = 0; index < 1'000'000; ++index) {
+    const std::string path =
+        fmt::format("release/lib/package-{}/module-name-{}.py", index / 20, index);
+    if (index % 4 == 0) recorder.RecordStep(MakeMetadataStep(StepKind::kAbsent, path + "c"));
+    recorder.RecordStep(MakeMetadataStep(StepKind::kLookup, path));
+    recorder.RecordStep({path, 100, 0, 100});
+  }
+  EXPECT_LT(recorder.EstimateMemoryBytes(), kRecorderMemory.max_mib * kMiB);
+  const TraceSet set = recorder.BuildSet();
+  EXPECT_EQ(set.CountSteps(), 1'250'000);
+  EXPECT_FALSE(set.traces[0].attributes.is_truncated);
+}
+
+TEST(TraceRecorderTest, MarksATraceThatExceedsTheLimit) {
+  TraceRecorder recorder;
+  for (size_t index = 0; index <= TraceRecorder::kMaxStepCount; ++index) {
+    recorder.RecordStep({"a", 2, 0, 1});
+  }
+  EXPECT_TRUE(recorder.BuildSet().traces[0].attributes.is_truncated);
 }
 
 TEST(TraceRecorderTest, TellsPageFaultsFromSequentialReads) {
@@ -46,8 +71,10 @@ TEST(TraceRecorderTest, KeepsOnlyAbsentNamesThatDeriveFromPublishedOnes) {
   for (const char* path : {"python/secret.py", "lib/libz.secret", "lib/libz-secret.so.1"}) {
     steps.push_back(MakeMetadataStep(StepKind::kAbsent, path));
   }
-  RemovePrivateSteps(steps);
-  EXPECT_EQ(steps, expected);
+  TraceSet set = BuildTraceSet({{{steps}}});
+  RemovePrivateSteps(set);
+  EXPECT_EQ(ExpandTrace(set, 0).steps, expected);
+  EXPECT_EQ(set.paths.size(), expected.size());
 }
 
 }  // namespace

@@ -53,7 +53,8 @@ void TraceReplay::ObserveFile(uint32_t path_index) {
                    .max_new_bytes = kSlowStartBytes};
   }
   if (has_new_selection) next_distant_progress_bytes_ = 0;
-  const std::string_view entered_directory = EnterDirectories(model_.paths().GetSplitPath(path_index).prefix);
+  const std::string_view entered_directory =
+      EnterDirectories(model_.paths().GetSplitPath(path_index).prefix);
   if (is_miss) AddNearbyCursors(path_index, entered_directory);
 }
 
@@ -188,8 +189,8 @@ uint64_t TraceReplay::GetMaxPackageBytes() const {
 TraceReplay::Cursor TraceReplay::FindGroup(uint32_t unit, uint64_t max_bytes) const {
   if (model_.units()[unit].kind != StepKind::kRead) return {-1, unit, unit + 1};
   Cursor group = FindFileGroup(unit);
-  for (std::string_view directory = model_.directories()[model_.GetDirectory(unit)].prefix; !directory.empty();
-       directory = GetDirectory(directory.substr(0, directory.size() - 1))) {
+  for (std::string_view directory = model_.directories()[model_.GetDirectory(unit)].prefix;
+       !directory.empty(); directory = GetDirectory(directory.substr(0, directory.size() - 1))) {
     const auto [index, end_index] = model_.FindSubtreeUnits(directory);
     if (model_.GetCostBytes(index, end_index) > max_bytes) break;
     group = {-1, index, end_index};

@@ -269,12 +269,15 @@ TEST(TraceReplayTest, OnlyReadsOfItsOwnFilesExtendTheSlowStartOfANewLeader) {
   // Returns the number of ordered chunks that the read of `path` allows.
   const auto count_chunks_after_read = [&](const char* path) {
     std::vector<uint32_t> inferred_units;
-    replay.ObserveUnit(model.FindPathUnits(model.paths().FindPath(SplitPath::FromPath(path)).value()).first, inferred_units);
+    replay.ObserveUnit(
+        model.FindPathUnits(model.paths().FindPath(SplitPath::FromPath(path)).value()).first,
+        inferred_units);
     size_t chunk_count = 0;
     while (!replay.TakeChunk(TraceReplay::Kind::kOrdered).empty()) ++chunk_count;
     return chunk_count;
   };
-  for (const char* path : {"shared/0", "own/0"}) replay.ObserveFile(model.paths().FindPath(SplitPath::FromPath(path)).value());
+  for (const char* path : {"shared/0", "own/0"})
+    replay.ObserveFile(model.paths().FindPath(SplitPath::FromPath(path)).value());
   EXPECT_GT(count_chunks_after_read("own/0"), 0);
   EXPECT_EQ(count_chunks_after_read("shared/20"), 0);
   EXPECT_GT(count_chunks_after_read("own/40"), 0);

@@ -1,0 +1,53 @@
+"""A trace beyond the limits of version 0.4.0 is learned whole, and released nodes use a part."""
+
+import subprocess
+import sys
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.cluster import Mount
+from harness.traces import wait_for_release
+
+VERSION_1_STEP_COUNT = 250_000
+FILE_COUNT = 512
+# Reads every file, and then looks up each pair of their names, which is absent but not private.
+JOB = """
+import os, sys
+os.chdir(sys.argv[1])
+names = sorted(os.listdir())
+for name in names:
+    open(name).read()
+for name in names:
+    for suffix in names:
+        os.access(f"{name}.{suffix}", os.F_OK)
+"""
+
+
+@pytest.mark.parametrize("old_binary", ["0.4.0"], indirect=True)
+@pytest.mark.parametrize("has_old_origin", [False, True])
+def test_a_large_trace_passes_between_new_and_released_nodes(cluster, old_binary, has_old_origin):
+    origin = cluster.start_origin()
+    cluster.publish({f"file{index}": str(index) for index in range(FILE_COUNT)}, "app/v1")
+    if has_old_origin:
+        origin.binary = old_binary
+        origin.restart()
+    subprocess.run([sys.executable, "-c", JOB, cluster.start_mount().path / "app/v1"],
+                   check=True, start_new_session=True)
+
+    # A job that pauses sends a shorter report, and none for the last few percent of its steps.
+    expected_count = VERSION_1_STEP_COUNT + (-10 if has_old_origin else 1)
+    (trace,) = wait_for_release(
+        cluster, "/app/v1", lambda item: item["traces"][0]["steps"] >= expected_count)["traces"]
+    assert (trace["files"], trace["truncated"]) == (FILE_COUNT, False)
+    if has_old_origin:
+        return
+    result = run_zenith("profile", "show", origin.url, "app/v1", "--trace=1",
+                        "--trust", cluster.trust_key)
+    assert f"only the first {VERSION_1_STEP_COUNT} of" in result.stderr
+
+    old_mount = Mount(cluster.directory / "old", [origin.url], ["--trust", cluster.trust_key])
+    cluster.mounts.append(old_mount)
+    old_mount.binary = old_binary
+    subprocess.run(["cat", "file0", "file1"], cwd=old_mount.start().path / "app/v1", check=True)
+    wait_until(lambda: 'loaded 1 learned traces of "/app/v1"' in old_mount.read_log())
