@@ -11,6 +11,7 @@ endforeach()
 target_sources(profile_fuzzer PRIVATE ../src/worker/prefetch/heuristics/elf_dependencies.cc)
 target_sources(publish_protocol_fuzzer PRIVATE
   ../src/origin/purge/content_scanner.cc ../src/origin/purge/purge_messages.cc ../src/publish/chunker.cc)
+target_sources(read_protocol_fuzzer PRIVATE ../src/proxy/siblings/sibling_protocol.cc)
 target_link_libraries(peer_protocol_fuzzer PRIVATE zenith_fetch)
 target_sources(broker_protocol_fuzzer PRIVATE
   ../src/worker/privilege/broker_file_service.cc ../src/worker/privilege/broker_protocol.cc)

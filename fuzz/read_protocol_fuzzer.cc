@@ -1,7 +1,9 @@
-// Parses prefetch hints, ranges, object paths and URLs. Whatever parses must survive a round trip.
+// Parses prefetch hints, siblings' logs, ranges, object paths and URLs. Whatever parses must
+// survive a round trip.
 #include "http/headers.h"
 #include "http/protocol.h"
 #include "http/url.h"
+#include "proxy/siblings/sibling_protocol.h"
 
 namespace zenith {
 namespace {
@@ -10,6 +12,12 @@ void CheckHints(std::string_view text) {
   if (const auto hints = DecodePrefetchHints(text); hints.ok()) {
     ZENITH_CHECK(hints->size() <= kMaxHintsPerRequest);
     ZENITH_CHECK(DecodePrefetchHints(EncodePrefetchHints(*hints)).value() == *hints);
+  }
+}
+
+void CheckSharedObjectPage(std::string_view bytes) {
+  if (const auto page = DecodeSharedObjectPage(bytes); page.ok()) {
+    ZENITH_CHECK(DecodeSharedObjectPage(EncodeSharedObjectPage(*page)).value() == *page);
   }
 }
 
@@ -39,6 +47,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   const zenith::Hash hash = zenith::ComputeHash("");
   zenith::CheckHints(input);
   zenith::CheckHints(hash.ToHex() + input);
+  zenith::CheckSharedObjectPage(input);
   zenith::CheckRange(input);
   zenith::CheckRange("bytes=" + input);
   zenith::CheckUrl("http://" + input);

@@ -12,6 +12,7 @@ from harness.counting_server import CountingServer
 from harness.fault_relay import FaultRelay
 from harness.peers import start_introduced_mount
 from harness.repositories import get_status
+from harness.siblings import link_siblings
 
 CONTENTS = {f"lib/{index:02}": random.Random(index).randbytes(500_000) for index in range(60)}
 
@@ -133,14 +134,14 @@ def test_bad_options_name_their_cause(cluster, expected):
 
 @pytest.mark.real_time
 def test_hot_packs_spread_to_siblings_without_crossing_the_wan_again(cluster, expected, upstream):
-    proxies = [cluster.start_proxy(allowed=[upstream]) for _ in range(3)]
-    for proxy in proxies:
-        proxy.arguments += ["--hot-rate", "1", "--sibling", ",".join(p.url for p in proxies)]
-        proxy.restart()
+    proxies = link_siblings([cluster.start_proxy(allowed=[upstream]) for _ in range(3)],
+                            "--hot-rate=1")
     wait_for_root_catalogs(proxies, upstream)
     mounts = [cluster.start_mount("--no-prefetch", sources=[upstream]) for _ in range(8)]
     assert read_concurrently(mounts) == [expected] * len(mounts)
-    assert sum(proxy.get_metric("zenith_proxy_sibling_fetches_total") for proxy in proxies) > 0
+    assert sum(proxy.get_metric('zenith_proxy_object_requests_total{result="spread"}')
+               for proxy in proxies) > 0
+    assert sum(proxy.get_metric("zenith_proxy_sibling_bytes_total") for proxy in proxies) > 0
     counts = upstream.get_object_request_counts()
     assert sum(counts.values()) <= 1.05 * len(counts)
 

@@ -30,11 +30,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="repeatable (default: all); cold-proxy always runs first")
     parser.add_argument("--previous-job", choices=jobs.JOB_NAMES,
                         help="run this job on each mount first, untimed")
-    parser.add_argument("--fault", choices=FAULT_SIGNALS,
-                        help="applied to the first proxy during cold-proxy")
-    parser.add_argument("--fault-time", type=float, default=1, metavar="SECONDS")
+    add_fault_arguments(parser)
     profiles.add_arguments(parser)
     add_comparison_arguments(parser)
+
+
+def add_fault_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--fault", choices=FAULT_SIGNALS,
+                        help="applied to the first proxy during the first measured jobs")
+    parser.add_argument("--fault-time", type=float, default=1, metavar="SECONDS")
 
 
 def add_comparison_arguments(parser: argparse.ArgumentParser) -> None:

@@ -33,6 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="from the publish to the first job (default: %(default)s)")
     parser.add_argument("--repack", action="store_true",
                         help="run the earlier jobs on the release itself, then `zenith repack` it")
+    start.add_fault_arguments(parser)
     start.add_comparison_arguments(parser)
 
 
@@ -112,7 +113,7 @@ def format_summary(records: list[results.Record]) -> str:
 
 def run_command(arguments: argparse.Namespace) -> None:
     paths = workspace.isolate_run(arguments)
-    arguments.state, arguments.fault = ["cold-proxy"], None
+    arguments.state = ["cold-proxy"]
     records: list[results.Record] = []
     for arguments.case in arguments.pair:
         pair = release_pairs.create_pair(paths, arguments.case, arguments)

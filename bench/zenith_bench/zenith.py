@@ -209,14 +209,16 @@ class Zenith(ZenithClient):
         if self._squid_process_count:
             start_squid(site, self._squid_process_count)
             return
-        for index in range(site.proxy_count):
+        addresses = [f"{site.network.proxy_address}:{FIRST_PROXY_PORT + index}"
+                     for index in range(site.proxy_count)]
+        siblings = [f"--sibling=http://{address}" for address in addresses if len(addresses) > 1]
+        for index, address in enumerate(addresses):
             saved_cache = self.repository.parent / f"proxy-{index}"
             if self.restores_proxy_caches and saved_cache.exists():
                 run_checked(["cp", "--archive", saved_cache, site.directory])
-            address = f"{site.network.proxy_address}:{FIRST_PROXY_PORT + index}"
             site.group.start_server(f"proxy-{index}", site.network.proxies.wrap_command([
                 self.binary, "proxy", site.directory / f"proxy-{index}", "--listen", address,
-                "--allow", self.url, *self._variant.proxy_options]))
+                "--allow", self.url, *siblings, *self._variant.proxy_options]))
             site.proxy_urls.append(f"http://{address}")
 
     def count_proxy_requests(self, site: Site) -> int:

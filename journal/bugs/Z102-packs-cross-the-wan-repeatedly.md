@@ -16,7 +16,10 @@ its upstreams' purge lists, including the last one of the replica that is down.
 
 ## Fix
 
-A purge list no longer counts once another upstream has a later one with the same repository name and key list. The shared link is open.
+A purge list no longer counts once another upstream has a later one with the same repository name and key list.
+
+For the shared link, a proxy forwards a miss to the sibling that owns the pack, and rarely fetches a slow pack from a second replica.
+[siblings.md](../siblings.md) has the measurements. Proxies without `--sibling` still fetch for themselves.
 
 ## Failed attempts
 
@@ -35,8 +38,8 @@ Without comparisons, a worker would never leave a proxy whose own WAN link is sl
 
 ## Cost
 
-None.
+A LAN round trip per miss.
 
 ## Tests
 
-`test_proxy_caches_a_republished_pack_while_a_replica_is_down`. The script `shared_wan_multiplies_fetches` shows the open part.
+`test_proxy_caches_a_republished_pack_while_a_replica_is_down`. `SiblingTest` covers forwarding.

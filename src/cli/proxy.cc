@@ -41,8 +41,9 @@ void DefineProxy(Command& command) {
       .is_repeatable = true;
   command.AddByteSizeOption("--cache-size", options->cache_bytes,
                             "Limit of the cache, which also yields to a filling disk");
-  AddUrlListOption(command, "--sibling", options->siblings,
-                   "Another proxy of the site, as workers name it; lets hot packs spread");
+  AddUrlListOption(
+      command, "--sibling", options->siblings,
+      "Another proxy of the site, as workers name it; shares its cache and WAN fetches");
   command.AddByteSizeOption("--hot-rate", options->hot_bytes_per_second,
                             "Bytes per second of one pack from which it spreads to siblings");
   command.AddParsedOption("--push-budget", "SIZE", options->daily_push_bytes, ParseByteSize,

@@ -69,7 +69,7 @@ class FetcherImpl final : public Fetcher {
                                          FetchPolicy policy, BytesCallback callback) override;
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override;
   void SendHints(std::span<const ObjectRef> objects, HintPriority priority) override {
-    hint_sender_.Send(objects, priority);
+    hint_sender_.Send(objects, priority, fetches_.worker_id());
   }
   void SendRequest(HttpClientRequest request, HttpClient::Callback callback) override;
   void Schedule(Duration delay, std::function<void()> task) override {

@@ -415,7 +415,7 @@ TEST_F(FetcherTest, DoesNotRepeatALongPollAfterAGatewayTimeout) {
   EXPECT_EQ(fetcher_->sources().RankReplicas().front(), 1);
 }
 
-TEST_F(FetcherTest, SpreadsAHotObjectAndNamesItsOwner) {
+TEST_F(FetcherTest, SpreadsAHotObject) {
   const auto mark_hot = [](const HttpRequest&, HttpResponse& response) {
     response.headers.Set(kHotHeader, "1");
     return true;
@@ -428,8 +428,6 @@ TEST_F(FetcherTest, SpreadsAHotObjectAndNamesItsOwner) {
     for (int index = 0; index < 2; ++index) EXPECT_OK(fetcher_->GetObject(object_));
     return RankProxies().second->CountRequests(object_.hash) > 0;
   }));
-  const auto [owner, other] = RankProxies();
-  EXPECT_EQ(other->GetObjectRequests().at(0).headers.Get(kOwnerHeader), owner->url());
 }
 
 TEST_F(FetcherTest, SendsEachHintToTheOwningProxy) {

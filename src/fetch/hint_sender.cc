@@ -10,7 +10,11 @@ constexpr int kMaxPendingRequests = 64;
 
 }  // namespace
 
-void HintSender::Send(std::span<const ObjectRef> objects, HintPriority priority) {
+void HintSender::Send(std::span<const ObjectRef> objects, HintPriority priority,
+                      uint64_t worker_id) {
+  HttpHeaders headers;
+  AddFetchHeader({.worker_id = worker_id}, headers);
+  if (priority == HintPriority::kBackground) headers.Add(kBackgroundHeader, "1");
   std::map<int, std::vector<PrefetchHint>> hints_by_proxy;
   for (const ObjectRef& object : objects) {
     const int proxy = selector_.RankProxies(object.hash).front();
@@ -18,19 +22,17 @@ void HintSender::Send(std::span<const ObjectRef> objects, HintPriority priority)
     std::vector<PrefetchHint>& hints = hints_by_proxy[proxy];
     hints.push_back({object.hash, object.size});
     if (hints.size() < kMaxHintsPerRequest) continue;
-    SendToProxy(proxy, hints, priority);
+    SendToProxy(proxy, hints, headers);
     hints_by_proxy.erase(proxy);
   }
-  for (const auto& [proxy, hints] : hints_by_proxy) SendToProxy(proxy, hints, priority);
+  for (const auto& [proxy, hints] : hints_by_proxy) SendToProxy(proxy, hints, headers);
 }
 
 void HintSender::SendToProxy(int proxy, std::span<const PrefetchHint> hints,
-                             HintPriority priority) {
+                             const HttpHeaders& headers) {
   if (pending_request_count_ >= kMaxPendingRequests) return;
   for (const PrefetchHint& hint : hints) counters_.hinted_bytes.Add(hint.size);
-  HttpHeaders headers;
-  if (priority == HintPriority::kBackground) headers.Add(kBackgroundHeader, "1");
-  StartRequest({proxy, selector_.RankReplicas().front()}, hints, std::move(headers));
+  StartRequest({proxy, selector_.RankReplicas().front()}, hints, headers);
 }
 
 void HintSender::SendPromotion(Route route, const ObjectRef& object, uint64_t worker_id) {

@@ -17,13 +17,13 @@ class HintSender {
   HintSender(HttpClient& http, const SourceSelector& selector, FetchCounters& counters)
       : http_(http), selector_(selector), counters_(counters) {}
 
-  void Send(std::span<const ObjectRef> objects, HintPriority priority);
+  void Send(std::span<const ObjectRef> objects, HintPriority priority, uint64_t worker_id);
 
   // Turns the speculative request for `object` that waits on `route` into demand. Never dropped.
   void SendPromotion(Route route, const ObjectRef& object, uint64_t worker_id);
 
  private:
-  void SendToProxy(int proxy, std::span<const PrefetchHint> hints, HintPriority priority);
+  void SendToProxy(int proxy, std::span<const PrefetchHint> hints, const HttpHeaders& headers);
   void StartRequest(Route route, std::span<const PrefetchHint> hints, HttpHeaders headers);
 
   HttpClient& http_;

@@ -36,6 +36,7 @@ class PendingFetches {
   void CancelAll();
 
   bool IsLinkSlow() const { return scheduler_.estimator().IsSlow(); }
+  uint64_t worker_id() const { return context_.worker_id(); }
 
  private:
   struct Call;

@@ -30,12 +30,8 @@ HttpClientRequest MakeHttpRequest(const SourceSelector& selector, Route route,
   request.reconnect_delay = kReconnectDelay;
   if (!is_zenith_proxy) return request;
   request.range = transfer.range;
-  if (selector.IsHotObject(transfer.key)) {
-    const int owner = selector.RankProxies(transfer.key).front();
-    if (owner != route.proxy && owner != kDirect) {
-      request.headers.Add(kOwnerHeader, selector.proxy_url(owner));
-    }
-  } else if (selector.proxy_count() > 1 && !selector.IsBackupProxy(route.proxy)) {
+  if (!selector.IsHotObject(transfer.key) && selector.proxy_count() > 1 &&
+      !selector.IsBackupProxy(route.proxy)) {
     request.headers.Add(kMaySpreadHeader, "1");
   }
   return request;

@@ -29,7 +29,8 @@ inline constexpr std::string_view kTracesUrlPath = "/traces";
 // POST, through a Zenith proxy only, with a body from EncodePrefetchHints. The proxy answers 202 at
 // once and fetches the objects from that base URL, in order, after all demand.
 inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";
-// "1" on a prefetch request with HintPriority::kBackground: all other hints go first.
+// "1" on a prefetch request with HintPriority::kBackground: all other hints go first. A proxy also
+// sets it on a speculative request that it forwards to a sibling.
 inline constexpr std::string_view kBackgroundHeader = "Zenith-Background";
 // "1" on a prefetch request: speculative requests that wait for these objects have become demand.
 inline constexpr std::string_view kPromoteHeader = "Zenith-Promote";
@@ -44,10 +45,6 @@ inline constexpr std::string_view kProxyHeader = "Zenith-Proxy";
 inline constexpr std::string_view kCacheHeader = "Zenith-Cache";
 inline constexpr std::string_view kCacheHit = "hit";
 inline constexpr std::string_view kCacheMiss = "miss";
-
-// On an object request to a proxy that does not own the object: the owner's URL. If the proxy is
-// configured with that sibling, it fills a miss from there instead of from the upstream.
-inline constexpr std::string_view kOwnerHeader = "Zenith-Owner";
 
 // "1" on an object response: the object is hot, so spread further requests over more proxies.
 inline constexpr std::string_view kHotHeader = "Zenith-Hot";

@@ -28,6 +28,8 @@ struct ProxyMetrics {
       GetCounter("zenith_proxy_upstream_bytes_total", "Object bytes received from upstreams.");
   Counter& sibling_fetches =
       GetCounter("zenith_proxy_sibling_fetches_total", "Object requests sent to sibling proxies.");
+  Counter& sibling_bytes =
+      GetCounter("zenith_proxy_sibling_bytes_total", "Object bytes received from sibling proxies.");
   Counter& fetch_failures =
       GetCounter("zenith_proxy_fetch_failures_total", "Object and manifest fetches that failed.");
   Counter& verification_failures = GetCounter("zenith_proxy_verification_failures_total",

@@ -5,8 +5,10 @@
 #include "base/logging.h"
 #include "http/protocol.h"
 #include "proxy/metrics.h"
+#include "proxy/siblings/sibling_fetch.h"
 #include "proxy/tuning.h"
 #include "proxy/upstream_error.h"
+#include "proxy/upstream_fetch.h"
 
 namespace zenith {
 namespace {
@@ -16,11 +18,11 @@ using namespace proxy_tuning;
 Status VerifyResult(const Hash& hash, const FetchRoute& route,
                     const StatusOr<HttpClientResponse>& result) {
   ProxyMetrics& metrics = ProxyMetrics::Get();
-  const std::string url = route.upstream_url + MakeObjectUrlPath(hash);
+  const std::string url =
+      (route.IsSibling() ? route.sibling_url : route.upstream_url) + MakeObjectUrlPath(hash);
   ZENITH_RETURN_IF_ERROR(CheckUpstreamResult(url, result));
-  if (route.sibling_url.empty()) {
-    metrics.upstream_bytes.Increment(static_cast<double>(result->body.size()));
-  }
+  (route.IsSibling() ? metrics.sibling_bytes : metrics.upstream_bytes)
+      .Increment(static_cast<double>(result->body.size()));
   if (ComputeHash(result->body) != hash) {
     metrics.verification_failures.Increment();
     return DataLossError("{}: the {} bytes received do not match the hash", url,
@@ -32,7 +34,8 @@ Status VerifyResult(const Hash& hash, const FetchRoute& route,
 
 // Returns the route to try before `error` is reported, if there is one.
 std::optional<FetchRoute> GetFallbackRoute(const FetchRoute& route, const Status& error) {
-  if (!route.sibling_url.empty()) return FetchRoute{route.upstream_url};
+  if (route.upstream_url.empty()) return std::nullopt;
+  if (route.IsSibling()) return FetchRoute{route.upstream_url};
   if (!absl::IsDataLoss(error) || route.cache_bypass == CacheBypass::kUniqueUrl)
     return std::nullopt;
   return FetchRoute{route.upstream_url, "", EscalateCacheBypass(route.cache_bypass)};
@@ -45,9 +48,12 @@ uint64_t GetWorkerFlowId(const HttpRequest& request) {
          ParseFetchHeader(request.headers).worker_id;
 }
 
-MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client)
+MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client, SiblingSet* siblings,
+                             SharedObjectLog* shared_objects)
     : cache_(*cache),
       client_(*client),
+      siblings_(*siblings),
+      shared_objects_(*shared_objects),
       check_timer_(client_, [this] { CheckPendingObjects(); }),
       load_pool_("proxy-load", std::max(4, GetCoreCount())),
       // The links' windows already bound the number of queued verifications.
@@ -74,7 +80,7 @@ void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const Ob
                 flow_id = flow_id.value_or(++prefetch_call_count_)] {
     posted_hint_count_ -= objects.size();
     if (priority == FetchPriority::kBackground &&
-        GetLink(upstream_url)->scheduler.queued_count() >= kMaxQueueSizeForBackground) {
+        GetLink({upstream_url})->scheduler.queued_count() >= kMaxQueueSizeForBackground) {
       return;
     }
     for (const ObjectRef& object : objects) AddHint({object, {upstream_url}, priority, flow_id});
@@ -85,7 +91,7 @@ void MissCollapser::AddWaiter(const MissRequest& request, MissWaiter waiter) {
   const auto [found, is_new] = pending_objects_.try_emplace(request.object.hash);
   PendingObject& object = found->second;
   if (is_new && cache_.Contains(request.object.hash)) StartLoading(request.object.hash, object);
-  Attempt& attempt = JoinAttempt(object, request);
+  Attempt& attempt = JoinAttempt(object, PlanFirstAttempt(object, request));
   if (waiter.report_progress) waiter.report_progress(GetProgressRate(object, attempt));
   attempt.waiters.push_back(std::move(waiter));
 }
@@ -98,8 +104,19 @@ void MissCollapser::AddHint(const MissRequest& request) {
   } else if (pending_objects_.size() >= kMaxPendingObjects) {
     ProxyMetrics::Get().dropped_hints.Increment();
   } else if (request.priority != FetchPriority::kDemand && !cache_.Contains(hash)) {
-    JoinAttempt(pending_objects_[hash], request).is_hinted = true;
+    PendingObject& object = pending_objects_[hash];
+    JoinAttempt(object, PlanFirstAttempt(object, request)).is_hinted = true;
   }
+}
+
+MissRequest MissCollapser::PlanFirstAttempt(const PendingObject& object,
+                                            MissRequest request) const {
+  FetchRoute& route = request.route;
+  const bool has_reached_upstream = std::ranges::count(object.attempts, route, &Attempt::route) > 0;
+  if (!has_reached_upstream && !route.IsSibling() && route.cache_bypass == CacheBypass::kNone) {
+    route = siblings_.PlanRoute(request.object.hash, route.upstream_url, request.may_forward);
+  }
+  return request;
 }
 
 void MissCollapser::Attempt::Promote(const MissRequest& other) {
@@ -124,37 +141,46 @@ void MissCollapser::StartDeferredAttempts(PendingObject& object) {
   for (Attempt& attempt : object.attempts) {
     if (attempt.fetch) continue;
     const MissRequest& request = attempt.request;
-    if (Attempt* other = FindBlockingAttempt(object, attempt)) {
+    const MonotonicTime now = GetMonotonicTime();
+    const bool may_compare = request.route.IsSibling() || comparison_tokens_.HasToken(now);
+    if (Attempt* other =
+            FindBlockingAttempt(object, attempt, may_compare ? kSlowSourceBytesPerSecond : 1)) {
       other->Promote(request);
       continue;
     }
-    const FetchRoute& route = request.route;
-    attempt.fetch_time = GetMonotonicTime();
-    attempt.fetch = std::make_unique<UpstreamFetch>(
-        GetLink(route.sibling_url.empty() ? route.upstream_url : route.sibling_url), request.object,
-        route, request.priority, request.flow_id,
-        std::bind_front(&MissCollapser::VerifyAndStore, this, request.object.hash, route));
+    attempt.is_comparison = !request.route.IsSibling() && FindBlockingAttempt(object, attempt, 1);
+    if (attempt.is_comparison) comparison_tokens_.TakeToken(now);
+    attempt.fetch_time = now;
+    attempt.fetch = StartFetch(request);
   }
 }
 
+std::unique_ptr<ObjectFetch> MissCollapser::StartFetch(const MissRequest& request) {
+  const FetchRoute& route = request.route;
+  auto callback = std::bind_front(&MissCollapser::VerifyAndStore, this, request.object.hash, route,
+                                  cache_.inventory_count());
+  if (route.IsSibling()) {
+    return std::make_unique<SiblingFetch>(GetLink(route), siblings_, request, std::move(callback));
+  }
+  return std::make_unique<UpstreamFetch>(GetLink(route), request, std::move(callback));
+}
+
 MissCollapser::Attempt* MissCollapser::FindBlockingAttempt(PendingObject& object,
-                                                           const Attempt& attempt) {
+                                                           const Attempt& attempt,
+                                                           double min_bytes_per_second) {
   const MonotonicTime now = GetMonotonicTime();
   for (Attempt& other : object.attempts) {
-    if (!other.fetch ||
-        (attempt.route().sibling_url.empty() && !other.route().sibling_url.empty())) {
-      continue;
-    }
+    if (!other.fetch || (other.route().is_forwarded && !attempt.route().is_forwarded)) continue;
     const double rate = other.fetch->GetRecentBytesPerSecond(kReconnectDelay, now);
     const Duration min_age = rate > 0 ? kProgressReportInterval / 2 : kReconnectDelay;
-    if (now - other.fetch_time < min_age || rate >= kSlowSourceBytesPerSecond) return &other;
+    if (now - other.fetch_time < min_age || rate >= min_bytes_per_second) return &other;
   }
   return nullptr;
 }
 
 uint64_t MissCollapser::GetProgressRate(PendingObject& object, const Attempt& attempt) {
   if (object.is_loading) return static_cast<uint64_t>(kSlowSourceBytesPerSecond);
-  const Attempt* source = attempt.fetch ? &attempt : FindBlockingAttempt(object, attempt);
+  const Attempt* source = attempt.fetch ? &attempt : FindBlockingAttempt(object, attempt, 1);
   if (source == nullptr) return 0;
   return static_cast<uint64_t>(
       source->fetch->GetRecentBytesPerSecond(kProgressReportInterval, GetMonotonicTime()));
@@ -181,14 +207,16 @@ void MissCollapser::CheckPendingObjects() {
   if (!pending_objects_.empty()) check_timer_.RunAfter(kProgressReportInterval);
 }
 
-std::shared_ptr<UpstreamLink> MissCollapser::GetLink(const std::string& url) {
+std::shared_ptr<UpstreamLink> MissCollapser::GetLink(const FetchRoute& route) {
   constexpr size_t kMaxUnusedLinks = 64;
-  const std::string origin(GetUrlOrigin(url));
-  if (const auto found = links_.find(origin); found != links_.end()) return found->second;
+  const std::pair key(
+      std::string(GetUrlOrigin(route.IsSibling() ? route.sibling_url : route.upstream_url)),
+      route.is_forwarded);
+  if (const auto found = links_.find(key); found != links_.end()) return found->second;
   if (links_.size() >= kMaxUnusedLinks) {
     std::erase_if(links_, [](const auto& item) { return item.second.use_count() == 1; });
   }
-  return links_[origin] = std::make_shared<UpstreamLink>(client_);
+  return links_[key] = std::make_shared<UpstreamLink>(client_);
 }
 
 void MissCollapser::StartLoading(const Hash& hash, PendingObject& object) {
@@ -214,13 +242,18 @@ bool MissCollapser::IsLoadingStalled() const {
 // The attempt keeps its part of the window until the object is stored, so a slow disk slows the
 // fetches down.
 void MissCollapser::VerifyAndStore(const Hash& hash, const FetchRoute& route,
-                                   StatusOr<HttpClientResponse> result) {
-  verification_pool_.Submit([this, hash, route, result = std::move(result)]() mutable {
+                                   uint64_t inventory_count, StatusOr<HttpClientResponse> result) {
+  verification_pool_.Submit([this, hash, route, inventory_count,
+                             result = std::move(result)]() mutable {
     if (const Status error = VerifyResult(hash, route, result); !error.ok()) {
       client_.Post([this, hash, route, error] { FailAttempt(hash, route, error); });
       return;
     }
-    const MissResult stored{cache_.Store(hash, std::move(result->body)), route.upstream_url};
+    const MissResult stored{
+        .body = cache_.Store(hash, std::move(result->body), inventory_count),
+        .has_crossed_wan = !route.IsSibling() || result->headers.Get(kCacheHeader) == kCacheMiss,
+        .upstream_url = route.IsSibling() ? "" : route.upstream_url};
+    shared_objects_.RecordStore({hash, stored.body.size()});
     client_.Post([this, hash, stored] { DeliverObject(hash, stored); });
   });
 }
@@ -231,6 +264,9 @@ void MissCollapser::DeliverObject(const Hash& hash, const MissResult& result) {
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
   const StatusOr<MissResult> shared_result = result;
   for (const Attempt& attempt : node.mapped().attempts) {
+    if (attempt.is_comparison && attempt.route().upstream_url == result.upstream_url) {
+      comparison_tokens_.Refill();
+    }
     for (const MissWaiter& waiter : attempt.waiters) waiter.on_result(shared_result);
   }
 }
@@ -241,8 +277,10 @@ void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const
   PendingObject& object = found->second;
   const auto attempt = std::ranges::find(object.attempts, route, &Attempt::route);
   if (attempt == object.attempts.end()) return;
-  if (log_throttle_.ShouldLog()) LogWarning("{}", error);
-  ProxyMetrics::Get().fetch_failures.Increment();
+  if (!route.IsLookup() || absl::IsDataLoss(error)) {
+    if (log_throttle_.ShouldLog()) LogWarning("{}", error);
+    ProxyMetrics::Get().fetch_failures.Increment();
+  }
   Attempt failed = std::move(*attempt);
   object.attempts.erase(attempt);
   if (const std::optional<FetchRoute> fallback_route = GetFallbackRoute(route, error)) {

@@ -10,24 +10,22 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/log_throttle.h"
 #include "base/thread_pool.h"
+#include "http/message.h"
+#include "proxy/object_fetch.h"
 #include "proxy/proxy_cache.h"
-#include "proxy/upstream_fetch.h"
+#include "proxy/siblings/shared_object_log.h"
+#include "proxy/siblings/sibling_set.h"
+#include "proxy/tuning.h"
 
 namespace zenith {
-
-struct MissRequest {
-  ObjectRef object;  // A wrong size only costs time.
-  FetchRoute route;
-  FetchPriority priority = FetchPriority::kDemand;
-  uint64_t flow_id = 0;  // The flows of one priority take turns on the link.
-};
 
 // Returns the flow of the worker that has sent `request`.
 uint64_t GetWorkerFlowId(const HttpRequest& request);
 
 struct MissResult {
   HttpBody body;
-  std::string upstream_url;  // Empty if the object was on disk after all.
+  bool has_crossed_wan = false;  // It was in no cache of the site.
+  std::string upstream_url;      // Set if this proxy has fetched it from there.
 };
 
 // Neither function may block.
@@ -39,15 +37,17 @@ struct MissWaiter {
 
 // Requests for one object are grouped by route into attempts, of which normally one runs at a time.
 // Its success answers them all. Its failure answers only its own, since another replica may have
-// the object. The next attempt also starts if the running one is stalled or slow.
+// the object. The next attempt also starts if the running one is stalled. If that is only slow,
+// both may share the bottleneck, so such comparisons are rare unless they find a faster upstream.
 //
-// An attempt at an upstream never waits for an attempt at a sibling, and a request to a sibling
-// names no further sibling. So proxies cannot wait for each other in a cycle.
+// An attempt first goes to the sibling that `siblings` selects, and to its upstream if that fails.
+// Only a forwarded attempt waits for a forwarded one, so proxies cannot wait in a cycle.
 //
 // Thread-safe; no method blocks. Stop `client` before destroying it.
 class MissCollapser {
  public:
-  MissCollapser(ProxyCache* cache, HttpClient* client);
+  MissCollapser(ProxyCache* cache, HttpClient* client, SiblingSet* siblings,
+                SharedObjectLog* shared_objects);
 
   // Verifies the cached copy if there is one, and fetches the object otherwise.
   void Fetch(MissRequest request, MissWaiter waiter);
@@ -57,6 +57,9 @@ class MissCollapser {
   void Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
                 FetchPriority priority, std::optional<uint64_t> flow_id = std::nullopt);
 
+  // Has a sibling copy `object`, once it is cached.
+  void ShareObject(const ObjectRef& object) { shared_objects_.RecordSharing(object); }
+
  private:
   struct Attempt {
     void Promote(const MissRequest& other);
@@ -64,9 +67,10 @@ class MissCollapser {
 
     MissRequest request;
     std::vector<MissWaiter> waiters;
-    bool is_hinted = false;                // It goes on without waiters.
-    std::unique_ptr<UpstreamFetch> fetch;  // Null while it is deferred.
-    MonotonicTime fetch_time;              // When `fetch` was created.
+    bool is_hinted = false;              // It goes on without waiters.
+    std::unique_ptr<ObjectFetch> fetch;  // Null while it is deferred.
+    bool is_comparison = false;
+    MonotonicTime fetch_time;  // When `fetch` was created.
   };
 
   struct PendingObject {
@@ -77,29 +81,37 @@ class MissCollapser {
   // These run on the client's thread.
   void AddWaiter(const MissRequest& request, MissWaiter waiter);
   void AddHint(const MissRequest& request);
+  MissRequest PlanFirstAttempt(const PendingObject& object, MissRequest request) const;
   Attempt& JoinAttempt(PendingObject& object, const MissRequest& request);
   void StartDeferredAttempts(PendingObject& object);
+  std::unique_ptr<ObjectFetch> StartFetch(const MissRequest& request);
   // Returns the attempt for which `attempt` should wait, if any.
-  static Attempt* FindBlockingAttempt(PendingObject& object, const Attempt& attempt);
+  static Attempt* FindBlockingAttempt(PendingObject& object, const Attempt& attempt,
+                                      double min_bytes_per_second);
   static uint64_t GetProgressRate(PendingObject& object, const Attempt& attempt);
   void CheckPendingObjects();
-  std::shared_ptr<UpstreamLink> GetLink(const std::string& url);
+  std::shared_ptr<UpstreamLink> GetLink(const FetchRoute& route);
   void StartLoading(const Hash& hash, PendingObject& object);
   bool IsLoadingStalled() const;
-  void VerifyAndStore(const Hash& hash, const FetchRoute& route,
+  void VerifyAndStore(const Hash& hash, const FetchRoute& route, uint64_t inventory_count,
                       StatusOr<HttpClientResponse> result);
   void DeliverObject(const Hash& hash, const MissResult& result);
   void FailAttempt(const Hash& hash, const FetchRoute& route, const Status& error);
 
   ProxyCache& cache_;
   HttpClient& client_;
+  SiblingSet& siblings_;
+  SharedObjectLog& shared_objects_;
   std::atomic<size_t> posted_hint_count_ = 0;
   std::atomic<uint64_t> prefetch_call_count_ = 0;
 
   // Used on the client's thread only.
-  std::map<std::string, std::shared_ptr<UpstreamLink>> links_;
+  // By origin and FetchRoute::is_forwarded, so that lookups never queue behind held requests.
+  std::map<std::pair<std::string, bool>, std::shared_ptr<UpstreamLink>> links_;
   absl::flat_hash_map<Hash, PendingObject> pending_objects_;
   LoopTimer check_timer_;
+  TokenBucket comparison_tokens_{proxy_tuning::kComparisonBurstCount,
+                                 proxy_tuning::kComparisonInterval};
   size_t load_count_ = 0;  // In progress.
   MonotonicTime load_progress_time_;
   LogThrottle log_throttle_{std::chrono::seconds(1), 1};

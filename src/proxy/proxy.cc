@@ -8,14 +8,14 @@
 #include "http/peer_protocol.h"
 #include "http/protocol.h"
 #include "proxy/connection_keeper.h"
-#include "proxy/hot_object_detector.h"
 #include "proxy/manifest_cache.h"
 #include "proxy/metrics.h"
-#include "proxy/miss_collapser.h"
+#include "proxy/object_server.h"
 #include "proxy/peer_tracker.h"
 #include "proxy/purge_follower.h"
 #include "proxy/replica_directory.h"
 #include "proxy/repository_list.h"
+#include "proxy/siblings/sibling_follower.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
 
@@ -23,37 +23,8 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kMetadataPaddingBytes = 64 * kKiB;
-constexpr uint64_t kMinSpreadBytes = 64 * kKiB;  // Less is not worth a second request.
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
-
-MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
-                            const HttpRequest& request) {
-  constexpr uint64_t kTypicalMetadataBytes = 32 * kKiB;
-  const FetchHeader fetch = ParseFetchHeader(request.headers);
-  // A worker promotes a request only after a progress report.
-  const bool is_speculative = fetch.is_speculative && fetch.needs_progress_reports;
-  MissRequest miss{{hash, fetch.object_bytes},
-                   {std::move(upstream_url)},
-                   is_speculative ? FetchPriority::kSpeculative : FetchPriority::kDemand,
-                   GetWorkerFlowId(request)};
-  if (miss.object.size == 0) {  // Workers request ranges of packs, and all other objects whole.
-    miss.object.size = request.headers.Contains("Range") ? FetchWindow::kTypicalObjectBytes
-                                                         : kTypicalMetadataBytes;
-  }
-  if (request.headers.GetCacheDirective("no-cache")) {
-    miss.route.cache_bypass =
-        request.query.empty() ? CacheBypass::kRevalidate : CacheBypass::kUniqueUrl;
-  }
-  return miss;
-}
-
-bool ReportProgress(const HttpResponder& responder, uint64_t bytes_per_second) {
-  HttpHeaders headers;
-  headers.Add(kUpstreamRateHeader, std::to_string(bytes_per_second));
-  responder.SendInterim(std::move(headers));
-  return !responder.IsDisconnected();
-}
 
 class SiteProxy final : public Proxy {
  public:
@@ -61,15 +32,17 @@ class SiteProxy final : public Proxy {
             std::unique_ptr<DiskCache> disk_cache, std::unique_ptr<HttpClient> client,
             std::unique_ptr<HttpClient> object_client, std::unique_ptr<HttpClient> trace_client)
       : directory_(std::move(directory)),
-        hot_objects_(options.hot_bytes_per_second),
         peer_tracker_(static_cast<double>(options.peer_threshold)),
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
         object_client_(std::move(object_client)),
+        purge_record_(options.cache_directory),
+        siblings_(options.siblings, purge_record_),
+        shared_objects_(cache_, options.siblings.empty() ? 0 : options.cache_bytes / 2),
+        objects_(options, cache_, misses_, shared_objects_),
         repositories_(options.cache_directory + "/repositories"),
         traces_(options, cache_, misses_, std::move(trace_client)),
-        purges_(options, &manifests_, &cache_, client_.get()) {
-    for (const Url& sibling : options.siblings) sibling_urls_.push_back(sibling.ToString());
+        purges_(options, &manifests_, &cache_, &purge_record_, client_.get()) {
     const bool warms_up = options.warms_up_connections;
     for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});
     directory_->Start(manifests_, *client_,
@@ -137,8 +110,19 @@ class SiteProxy final : public Proxy {
     if (request.origin.empty() && request.method == "POST" && request.path == kPeersUrlPath) {
       return responder.Send(peer_tracker_.HandleRequest(request));
     }
-    if (request.origin.empty()) return responder.Send(HandleDirectRequest(request));
     const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
+    const std::optional<std::string_view> own_url = request.headers.Get(kSiblingHeader);
+    if (own_url) {
+      siblings_.SetOwnUrl(*own_url);
+      const auto requirement = request.headers.Get(kPurgeRequirementHeader).value_or("");
+      if (!purge_record_.MeetsRequirement(requirement)) {
+        return responder.Send(MakeTextResponse(409, "it has not completed the same purges yet"));
+      }
+    }
+    if (request.origin.empty() && object && object->prefix == kSiblingUrlPath) {
+      return objects_.ServeCachedObject(object->hash, responder);
+    }
+    if (request.origin.empty()) return responder.Send(HandleDirectRequest(request));
     const std::string_view path = request.path;
     const std::string_view prefix = object ? object->prefix : path.substr(0, path.rfind('/'));
     const std::string_view resource = path.substr(prefix.size());
@@ -152,16 +136,17 @@ class SiteProxy final : public Proxy {
     if (resource == kTracesUrlPath && (request.method == "GET" || request.method == "POST")) {
       return traces_.HandleRequest(*upstream_url, std::move(request), responder);
     }
-    if (object) traces_.RecordObjectRequest(*upstream_url, object->hash, request);
+    if (object && !own_url) traces_.RecordObjectRequest(*upstream_url, object->hash, request);
     if (request.method == "POST" && resource == kPrefetchUrlPath) {
-      return responder.Send(AcceptHints(*upstream_url, request));
+      return responder.Send(objects_.AcceptHints(*upstream_url, request));
     }
     if (request.method != "GET") {
       HttpResponse response = MakeTextResponse(405, "this proxy forwards only GET and HEAD");
       response.headers.Add("Allow", "GET, HEAD");
       return responder.Send(std::move(response));
     }
-    if (object) return ServeObject(*std::move(upstream_url), object->hash, request, responder);
+    if (object)
+      return objects_.ServeObject(*std::move(upstream_url), object->hash, request, responder);
     if (resource == kManifestUrlPath)
       return manifests_.HandleRequest(*upstream_url, request, responder);
     if (resource == kStatusUrlPath || resource == kHealthUrlPath) {
@@ -171,6 +156,14 @@ class SiteProxy final : public Proxy {
   }
 
   HttpResponse HandleDirectRequest(const HttpRequest& request) const {
+    if (request.path == kSiblingUrlPath) {
+      const auto get_number = [&](std::string_view name) {
+        return ParseUint64(request.GetQueryParameter(name).value_or("")).value_or(0);
+      };
+      const LogCursor cursor{get_number("instance"), get_number("after")};
+      return {
+          200, {}, HttpBody::FromString(EncodeSharedObjectPage(shared_objects_.ReadPage(cursor)))};
+    }
     if (request.path != kStatusUrlPath) {
       return MakeTextResponse(
           404, "this is a forward proxy: pass its URL to --proxy, not as a repository URL");
@@ -200,6 +193,7 @@ class SiteProxy final : public Proxy {
                        {"upstreams", upstreams},
                        {"can_purge", true},
                        {"prefetch", traces_.DescribePushes()},
+                       {"siblings", sibling_follower_.DescribeSiblings()},
                        {"cache_objects", cache.entry_count},
                        {"cache_used_bytes", cache.used_bytes},
                        {"cache_evicted_bytes", cache.evicted_bytes},
@@ -208,64 +202,6 @@ class SiteProxy final : public Proxy {
                        {"cache_completed_check", checks.completed_number},
                        {"cache_failed_writes", cache.failed_write_count},
                        {"cache_capacity_bytes", cache.capacity_bytes}}));
-  }
-
-  HttpResponse AcceptHints(const std::string& upstream_url, const HttpRequest& request) {
-    const StatusOr<std::vector<PrefetchHint>> hints = DecodePrefetchHints(request.body);
-    if (!hints.ok()) return MakeErrorResponse(hints.status());
-    if (request.headers.Contains(kPromoteHeader)) {
-      misses_.Prefetch(upstream_url, *hints, FetchPriority::kDemand, GetWorkerFlowId(request));
-    } else {
-      misses_.Prefetch(upstream_url, *hints,
-                       request.headers.Contains(kBackgroundHeader) ? FetchPriority::kBackground
-                                                                   : FetchPriority::kSpeculative);
-    }
-    return MakeTextResponse(202, "accepted");
-  }
-
-  void ServeObject(std::string upstream_url, const Hash& hash, const HttpRequest& request,
-                   const HttpResponder& responder) {
-    const bool bypasses_caches = request.headers.GetCacheDirective("no-cache").has_value();
-    if (!bypasses_caches) {
-      if (const std::optional<HttpBody> object = cache_.Find(hash)) {
-        return responder.Send(MakeResponse(hash, request.headers, *object, true));
-      }
-    }
-    MissWaiter waiter;
-    waiter.on_result = [this, hash, headers = request.headers,
-                        responder](const StatusOr<MissResult>& result) {
-      if (!result.ok()) {
-        metrics_.errors.Increment();
-        return responder.Send(MakeUpstreamErrorResponse(result.status()));
-      }
-      const bool is_hit = result->upstream_url.empty();
-      HttpResponse response = MakeResponse(hash, headers, result->body, is_hit);
-      if (!is_hit) response.headers.Add(kUpstreamHeader, result->upstream_url);
-      responder.Send(std::move(response));
-    };
-    if (ParseFetchHeader(request.headers).needs_progress_reports) {
-      waiter.report_progress = std::bind_front(&ReportProgress, responder);
-    }
-    MissRequest miss = MakeMissRequest(std::move(upstream_url), hash, request);
-    const auto owner = std::ranges::find(sibling_urls_, request.headers.Get(kOwnerHeader));
-    if (owner != sibling_urls_.end() && !bypasses_caches) miss.route.sibling_url = *owner;
-    misses_.Fetch(std::move(miss), std::move(waiter));
-  }
-
-  HttpResponse MakeResponse(const Hash& hash, const HttpHeaders& request_headers,
-                            const HttpBody& object, bool is_hit) {
-    HttpResponse response = MakeObjectResponse(request_headers, object);
-    const uint64_t size = response.body.size();
-    const bool is_hot =
-        !sibling_urls_.empty() && hot_objects_.RecordRequest(hash, size, GetMonotonicTime());
-    if (is_hot && size >= kMinSpreadBytes && request_headers.Contains(kMaySpreadHeader)) {
-      metrics_.spread_requests.Increment();
-      return MakeTextResponse(kSpreadStatus, "the object is hot; ask any proxy of the site");
-    }
-    (is_hit ? metrics_.hits : metrics_.misses).Increment();
-    response.headers.Add(kCacheHeader, is_hit ? kCacheHit : kCacheMiss);
-    if (is_hot) response.headers.Add(kHotHeader, "1");
-    return response;
   }
 
   void ForwardStatusRequest(const std::string& url, const HttpResponder& responder) {
@@ -304,16 +240,19 @@ class SiteProxy final : public Proxy {
 
   ProxyMetrics& metrics_ = ProxyMetrics::Get();
   const std::shared_ptr<ReplicaDirectory> directory_;
-  std::vector<std::string> sibling_urls_;
-  HotObjectDetector hot_objects_;
   PeerTracker peer_tracker_;
   std::atomic<int> status_request_count_{0};
   ProxyCache cache_;
   const std::unique_ptr<HttpClient> client_;
   // Separate, so that no long poll occupies a connection that has left slow start.
   const std::unique_ptr<HttpClient> object_client_;
+  PurgeRecord purge_record_;
+  SiblingSet siblings_;
+  SharedObjectLog shared_objects_;
   ManifestCache manifests_{client_.get(), std::bind_front(&SiteProxy::HandleRevision, this)};
-  MissCollapser misses_{&cache_, object_client_.get()};
+  MissCollapser misses_{&cache_, object_client_.get(), &siblings_, &shared_objects_};
+  ObjectServer objects_;
+  SiblingFollower sibling_follower_{siblings_, shared_objects_, cache_, misses_, *client_};
   RepositoryList repositories_;
   SiteTraces traces_;
   PurgeFollower purges_;

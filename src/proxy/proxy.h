@@ -19,7 +19,7 @@ struct ProxyOptions {
   HostPort listen_address{"127.0.0.1", 0};
   std::vector<Url> allowed_upstreams;
   std::vector<PublicKey> trusted_roots;  // Their published replicas are allowed too.
-  // The site's other proxies; this one may be listed too. Without any, hot objects are not spread.
+  // The site's other proxies; this one may be listed too. They share their caches and WAN fetches.
   std::vector<Url> siblings;
   uint64_t hot_bytes_per_second = 16 * kMiB;
   std::optional<uint64_t> daily_push_bytes;  // Unset: a quarter of `cache_bytes`.

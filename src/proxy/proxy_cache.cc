@@ -26,16 +26,16 @@ std::optional<HttpBody> ProxyCache::Load(const Hash& hash) {
   return Find(hash).value_or(HttpBody::FromString(*std::move(bytes)));
 }
 
-HttpBody ProxyCache::Store(const Hash& hash, std::string bytes) {
+HttpBody ProxyCache::Store(const Hash& hash, std::string bytes, uint64_t inventory_count) {
   HttpBody body = HttpBody::FromString(std::move(bytes));
-  if (IsPurged(hash)) return body;
-  const Status status = WriteToDisk(hash, body);
+  if (MayBePurged(hash, inventory_count)) return body;
+  const Status status = WriteToDisk(hash, body, inventory_count);
   if (status.ok()) return Find(hash).value_or(body);
   if (const uint64_t count = ++memory_only_count_; log_throttle_.ShouldLog()) {
     LogWarning("{} ({} objects so far were kept in memory only)", status, count);
   }
   memory_.Insert(hash, body, body.size() + kEntryOverheadBytes);
-  if (IsPurged(hash)) memory_.Erase(hash);
+  if (MayBePurged(hash, inventory_count)) memory_.Erase(hash);
   return body;
 }
 
@@ -49,17 +49,22 @@ Status ProxyCache::SetPurgedPacks(std::span<const Hash> packs) {
   return EraseIf([&](HashPrefix prefix) { return prefixes.contains(prefix); });
 }
 
+Status ProxyCache::ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory) {
+  ++inventory_count_;
+  return EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); });
+}
+
 Status ProxyCache::EraseIf(const std::function<bool(HashPrefix)>& should_erase) {
   memory_.Trim(0);
   return disk_->EraseIf(should_erase);
 }
 
-bool ProxyCache::IsPurged(const Hash& hash) {
+bool ProxyCache::MayBePurged(const Hash& hash, uint64_t inventory_count) {
   const MutexLock lock(mutex_);
-  return purged_packs_.contains(GetHashPrefix(hash));
+  return inventory_count != inventory_count_ || purged_packs_.contains(GetHashPrefix(hash));
 }
 
-Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
+Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count) {
   const auto make_stall_error = [] {
     return DeadlineExceededError("the cache disk has completed no write for {} ms",
                                  kDiskStallTime.count());
@@ -75,10 +80,10 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body) {
   }
   const auto promise = std::make_shared<std::promise<Status>>();
   std::future<Status> result = promise->get_future();
-  write_pool_.Submit([this, hash, body, size, promise] {
+  write_pool_.Submit([this, hash, body, size, promise, inventory_count] {
     promise->set_value(disk_->Put(hash, body.bytes()));
-    // SetPurgedPacks may have run since Store.
-    if (IsPurged(hash)) {
+    // A purge may have begun since Store.
+    if (MayBePurged(hash, inventory_count)) {
       EraseIf([&](HashPrefix prefix) { return prefix == GetHashPrefix(hash); }).IgnoreError();
     }
     const MutexLock lock(mutex_);

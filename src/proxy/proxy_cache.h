@@ -35,13 +35,15 @@ class ProxyCache {
   // Reads the object and verifies it again.
   std::optional<HttpBody> Load(const Hash& hash);
 
-  // `bytes` must be verified. Waits for the disk only while that completes writes.
-  HttpBody Store(const Hash& hash, std::string bytes);
+  // `bytes` must be verified. Keeps nothing if `inventory_count`, read before their fetch began, is
+  // out of date. Waits for the disk only while that completes writes.
+  HttpBody Store(const Hash& hash, std::string bytes, uint64_t inventory_count);
 
   // Erases `packs`, and stores none of them until the next call. Waits for the disk.
   Status SetPurgedPacks(std::span<const Hash> packs);
-  // Erases the objects that `should_erase` accepts, and all in memory. Waits for the disk.
-  Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
+  // Erases the objects that `inventory` lacks, and all in memory. Waits for the disk.
+  Status ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory);
+  uint64_t inventory_count() const { return inventory_count_; }
 
   DiskCacheStatistics GetStatistics() const { return disk_->GetStatistics(); }
   CacheCheckProgress RequestCheck() const { return checker_.RequestCheck(); }
@@ -50,14 +52,16 @@ class ProxyCache {
   static constexpr uint64_t kMemoryBytes = 128 * kMiB;
 
   // Returns kDeadlineExceeded if the disk is stalled. The write may then still succeed later.
-  Status WriteToDisk(const Hash& hash, const HttpBody& body);
+  Status WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count);
+  Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
   // Returns from when on the disk counts as stalled unless it completes a write.
   MonotonicTime GetStallDeadline();
-  bool IsPurged(const Hash& hash);
+  bool MayBePurged(const Hash& hash, uint64_t inventory_count);
 
   const std::unique_ptr<DiskCache> disk_;
   mutable DiskCacheChecker checker_{*disk_};
   std::atomic<uint64_t> memory_only_count_ = 0;
+  std::atomic<uint64_t> inventory_count_ = 0;  // The calls of ApplyInventory.
   LogThrottle log_throttle_;
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};
 

@@ -219,27 +219,6 @@ TEST_F(ProxyTest, PendingCatalogsDoNotBlockAPack) {
   for (auto& response : responses) EXPECT_EQ(response.get().status, 200);
 }
 
-TEST_F(ProxyTest, FillsAHotObjectFromAListedOwnerAndFallsBackToTheUpstream) {
-  std::unique_ptr<Proxy> owner = std::move(proxy_);
-  options_.cache_directory += "2";
-  options_.siblings = {*ParseUrl(owner->url())};
-  options_.hot_bytes_per_second = 1000;
-  RestartProxy();
-  const HttpHeaders from_owner = MakeHeaders(kOwnerHeader, owner->url());
-  const HttpClientResponse response = Get(first_.url() + path_, from_owner);
-  EXPECT_TRUE(response.body == content_);
-  EXPECT_EQ(response.headers.Get(kHotHeader), "1");
-  EXPECT_EQ(StartRequest({.url = first_.url() + path_, .proxy_url = owner->url()}).get().status,
-            200);
-  EXPECT_EQ(first_.CountRequests(path_), 1);
-
-  owner.reset();
-  EXPECT_EQ(Get(first_.url() + first_.AddObject("a"), from_owner).body, "a");
-  const std::string path = first_.AddObject("b");
-  EXPECT_EQ(Get(first_.url() + path, MakeHeaders(kOwnerHeader, second_.url())).body, "b");
-  EXPECT_EQ(second_.CountRequests(path), 0);
-}
-
 TEST_F(ProxyTest, SendsAWorkerThatMaySpreadElsewhereOnlyForAHotObject) {
   const HttpHeaders may_spread = MakeHeaders(kMaySpreadHeader, "1");
   options_.hot_bytes_per_second = 1;
@@ -252,18 +231,6 @@ TEST_F(ProxyTest, SendsAWorkerThatMaySpreadElsewhereOnlyForAHotObject) {
   options_.hot_bytes_per_second = kGiB;
   RestartProxy();
   EXPECT_EQ(Get(first_.url() + path_, may_spread).status, 200);
-}
-
-TEST_F(ProxyTest, ASiblingsRequestDoesNotWaitForAFillFromThatSibling) {
-  options_.siblings = {*ParseUrl(second_.url())};
-  RestartProxy();
-  second_.HoldRequests(path_);
-  auto filling = StartRequest(
-      {.url = first_.url() + path_, .headers = MakeHeaders(kOwnerHeader, second_.url())});
-  ASSERT_TRUE(WaitUntil([&] { return second_.CountRequests(path_) > 0; }));
-  EXPECT_TRUE(Get(first_.url() + path_).body == content_);
-  EXPECT_TRUE(filling.get().body == content_);
-  EXPECT_EQ(first_.CountRequests(path_), 1);
 }
 
 }  // namespace

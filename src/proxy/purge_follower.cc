@@ -1,7 +1,5 @@
 #include "proxy/purge_follower.h"
 
-#include <absl/strings/str_join.h>
-
 #include "base/bounded_json.h"
 #include "base/logging.h"
 #include "catalog/purge_list.h"
@@ -13,7 +11,6 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRetryDelay = std::chrono::seconds(2);
 constexpr std::chrono::seconds kStatusTimeout{5};
-constexpr uint64_t kMaxRecordBytes = kMiB;
 
 }  // namespace
 
@@ -41,7 +38,7 @@ void PurgeFollower::RecordLaggingUpstream(const std::string& upstream_url,
   const Manifest manifest = DecodeManifest(manifest_text).value_or(Manifest());
   const auto found = purge_revisions_by_repository_.find(manifest.repository_name);
   if (found != purge_revisions_by_repository_.end() && manifest.purge_revision < found->second) {
-    lagging_urls_.insert(upstream_url);
+    record_.AddLaggingUpstream(upstream_url);
   }
 }
 
@@ -88,7 +85,7 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
   ZENITH_RETURN_IF_ERROR(trust);
   if (IsUpstreamSweeping(upstream_url, manifest, stop_token)) {
     if (purge_revisions_by_repository_[manifest.repository_name] >= manifest.purge_revision) {
-      lagging_urls_.insert(upstream_url);
+      record_.AddLaggingUpstream(upstream_url);
     }
     return AbortedError("it has not deleted the packs yet");
   }
@@ -97,8 +94,7 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
   PropagateKeyChange(upstream_url, manifest);
   lists_by_upstream_[upstream_url] = {manifest, std::move(packs)};
   ZENITH_RETURN_IF_ERROR(cache_.SetPurgedPacks(ListCurrentPacks()));
-  ZENITH_RETURN_IF_ERROR(ApplyInventory(reader, manifest, lagging_urls_.contains(upstream_url)));
-  lagging_urls_.erase(upstream_url);
+  ZENITH_RETURN_IF_ERROR(ApplyInventory(reader, manifest, upstream_url));
   purge_revisions_by_repository_[manifest.repository_name] = manifest.purge_revision;
   const MutexLock lock(mutex_);
   completed_revisions_[upstream_url] = manifest.purge_revision;
@@ -106,31 +102,19 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
 }
 
 Status PurgeFollower::ApplyInventory(const TreeReader& reader, const Manifest& manifest,
-                                     bool must_repeat) {
+                                     const std::string& upstream_url) {
   ZENITH_ASSIGN_OR_RETURN(const std::string id, GetInventoryId(reader, manifest));
-  const bool is_applied = applied_inventory_ids_.find(id) != std::string::npos;
-  if (id.empty() || (is_applied && !must_repeat)) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(const Inventory inventory, LoadInventory(reader, manifest));
-  ZENITH_RETURN_IF_ERROR(
-      cache_.EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); }));
-  if (is_applied) return OkStatus();
-  applied_inventory_ids_.insert(0, id + "\n");
-  applied_inventory_ids_.resize(std::min<size_t>(applied_inventory_ids_.size(), kMaxRecordBytes));
-  // Without the record, the next start only repeats the work.
-  WriteFileDurably(GetRealFileSystem(), record_path_, applied_inventory_ids_).IgnoreError();
+  if (record_.NeedsInventory(id, upstream_url)) {
+    ZENITH_ASSIGN_OR_RETURN(const Inventory inventory, LoadInventory(reader, manifest));
+    record_.BeginInventory(id, upstream_url);
+    ZENITH_RETURN_IF_ERROR(cache_.ApplyInventory(inventory));
+  }
+  record_.FinishPurge(id, upstream_url);
+  record_.Save();
   return OkStatus();
 }
 
 void PurgeFollower::Run(const std::stop_token& stop_token) {
-  applied_inventory_ids_ =
-      ReadFile(GetRealFileSystem(), record_path_, kMaxRecordBytes).value_or("");
-  const std::string lagging_path = record_path_ + "-lagging";
-  const std::string text =
-      ReadFile(GetRealFileSystem(), lagging_path, kMaxRecordBytes).value_or("");
-  for (const std::string_view url : SplitText(text, '\n')) {
-    if (!url.empty()) lagging_urls_.emplace(url);
-  }
-  std::set<std::string> saved_urls = lagging_urls_;
   LogThrottle log_throttle;
   std::map<std::string, std::string> handled_manifests;  // By upstream.
   for (Duration delay = kPollInterval; SleepUnlessStopped(delay, stop_token);) {
@@ -161,11 +145,7 @@ void PurgeFollower::Run(const std::stop_token& stop_token) {
         RecordLaggingUpstream(upstream.url, upstream.manifest_text);
       }
     }
-    if (lagging_urls_ != saved_urls &&
-        WriteFileDurably(GetRealFileSystem(), lagging_path, absl::StrJoin(lagging_urls_, "\n"))
-            .ok()) {
-      saved_urls = lagging_urls_;
-    }
+    record_.Save();
   }
 }
 

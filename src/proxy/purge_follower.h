@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -12,6 +11,7 @@
 #include "proxy/manifest_cache.h"
 #include "proxy/proxy.h"
 #include "proxy/proxy_cache.h"
+#include "proxy/purge_record.h"
 
 namespace zenith {
 
@@ -24,12 +24,12 @@ namespace zenith {
 class PurgeFollower {
  public:
   PurgeFollower(const ProxyOptions& options, const ManifestCache* manifests, ProxyCache* cache,
-                HttpClient* client)
+                PurgeRecord* record, HttpClient* client)
       : manifests_(*manifests),
         cache_(*cache),
+        record_(*record),
         client_(*client),
-        trusted_roots_(options.trusted_roots),
-        record_path_(options.cache_directory + "/purge-inventories") {}
+        trusted_roots_(options.trusted_roots) {}
 
   void Stop() { thread_ = {}; }
 
@@ -50,7 +50,8 @@ class PurgeFollower {
   void PropagateKeyChange(const std::string& upstream_url, const Manifest& manifest);
   Status ApplyManifest(const std::string& upstream_url, const std::string& manifest_text,
                        const std::stop_token& stop_token);
-  Status ApplyInventory(const TreeReader& reader, const Manifest& manifest, bool must_repeat);
+  Status ApplyInventory(const TreeReader& reader, const Manifest& manifest,
+                        const std::string& upstream_url);
   bool IsUpstreamSweeping(const std::string& upstream_url, const Manifest& manifest,
                           const std::stop_token& stop_token);
   void RecordLaggingUpstream(const std::string& upstream_url, const std::string& manifest_text);
@@ -58,9 +59,9 @@ class PurgeFollower {
 
   const ManifestCache& manifests_;
   ProxyCache& cache_;
+  PurgeRecord& record_;
   HttpClient& client_;
   const std::vector<PublicKey> trusted_roots_;
-  const std::string record_path_;
   mutable Mutex mutex_;
   std::map<std::string, uint64_t> completed_revisions_ ABSL_GUARDED_BY(mutex_);  // By upstream.
   // These are used by `thread_` only.
@@ -68,9 +69,7 @@ class PurgeFollower {
   // Successive purge lists share most catalogs, each of which costs a round trip.
   const std::shared_ptr<CatalogCache> catalog_cache_ =
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
-  std::set<std::string> lagging_urls_;
   std::map<std::string, AppliedList> lists_by_upstream_;
-  std::string applied_inventory_ids_;  // One per line. The content of `record_path_`.
   std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};
 };
 

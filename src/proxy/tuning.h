@@ -12,9 +12,10 @@ using namespace std::chrono_literals;
 
 // Fetching objects.
 
-// A sibling is on the LAN, and the upstream can replace it, so its timeout is short.
 inline constexpr std::chrono::seconds kUpstreamStallTimeout{20};
-inline constexpr std::chrono::seconds kSiblingStallTimeout{2};
+// Bounds the second fetches of slow objects. Each worker of a site has such a budget of its own.
+inline constexpr int kComparisonBurstCount = 2;
+inline constexpr std::chrono::seconds kComparisonInterval{10};
 // Hints are dropped beyond these counts. Requests are bounded by the server's connections.
 inline constexpr size_t kMaxPendingObjects = 32768;
 inline constexpr size_t kMaxPostedHints = 1 << 20;
@@ -28,6 +29,18 @@ inline constexpr std::chrono::milliseconds kMinWanRoundTrip{5};
 // On a link too slow to carry the padding in this time, it would only delay the first jobs.
 inline constexpr int kMaxPaddingRoundTrips = 15;
 inline constexpr std::chrono::milliseconds kMinPaddingTimeout{500};
+
+// Siblings. journal/siblings.md has the measurements.
+
+// The proxies that hold each shared object.
+inline constexpr int kCopyCount = 2;
+// A sibling is on the LAN, and the upstream can replace it. This is below kStallTime, so a proxy
+// has stopped asking a paused sibling by the time that the workers of that sibling arrive.
+inline constexpr std::chrono::milliseconds kSiblingStallTimeout{900};
+// What a proxy has fetched within this time is lost with it.
+inline constexpr std::chrono::milliseconds kSiblingPollInterval{100};
+inline constexpr std::chrono::seconds kForwardingBackoff{10};
+inline constexpr std::chrono::minutes kRelistingInterval{10};
 
 // The window of fetches from one upstream.
 

@@ -157,9 +157,12 @@ class Deployment(contextlib.ExitStack):
                   for index in range(len(site.switch_modes))]
         wan_links = self.add_links(
             [node.name for node in proxies or mounts], replicas, WAN_ROUND_TRIP_S)
+        sibling_links = self.add_links(
+            [proxy.name for proxy in proxies], proxies if len(proxies) > 1 else [], 0.0)
         for proxy in proxies:
             self._set_server_arguments(
-                proxy, *repeat_option("--allow", wan_links), *site.proxy_options)
+                proxy, *repeat_option("--allow", wan_links),
+                *repeat_option("--sibling", sibling_links), *site.proxy_options)
         for mount, switch_mode in zip(mounts, site.switch_modes):
             mount.arguments = list(map(str, [
                 "mount", ",".join(link.url for link in wan_links), mount.mountpoint, "--foreground",

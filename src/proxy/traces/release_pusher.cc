@@ -162,6 +162,7 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
   for (const std::vector<ObjectRef>* objects : {&bundle->catalogs, &bundle->packs}) {
     for (const ObjectRef& object : *objects) {
       if (!shard.OwnsObject(object.hash)) continue;
+      misses_.ShareObject(object);
       push->total_bytes += object.size;
       if (cache_.Contains(object.hash)) {
         push->cached_bytes += object.size;

@@ -1,0 +1,47 @@
+# Siblings: two copies, and one WAN fetch
+
+**Problem.** Each pack had one proxy. When that failed, the survivor fetched its share across the WAN again: 784 MB against 225 in a storm
+of 40 machines, whose median start rose from 11 to 23 s. That run had no control with the same arrivals. Without any fault, three proxies on one
+congested link carried up to 2.4 times the packs ([Z102](bugs/Z102-packs-cross-the-wan-repeatedly.md)).
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who copies | The holder tells the second proxy after each fetch | A message to a proxy that is down is lost, and a restart needs a second mechanism |
+| | Each proxy pushes two shares | Twice the WAN bytes, and it covers no pack that was fetched on demand |
+| | **Each proxy polls its siblings' logs** | Chosen. A restart reads from the start, and the poll shows whether the sibling responds |
+| What | Everything | Halves the cache even for a lone `tar` or `zenith prefetch` |
+| | Packs above `--hot-rate` | With peer exchange a proxy sends each block about once, so no pack of a storm is hot |
+| | **Pushed, or named by two workers** | Chosen. Hints count, because a storm's packs arrive long before they are read |
+| Own rank | From the listening address | Wrong behind NAT and for `:3128` |
+| | **Siblings state the URL that they use** | Chosen. No new option |
+| Z102 | Workers compare no proxies | 1.01 to 1.20 times the packs earlier, but released workers keep comparing, and no worker would leave a slow proxy |
+| | **A proxy forwards a miss to the owner** | Chosen. A hedge then costs only LAN bytes, whatever the worker's version |
+| Purges | Ask a replica whether it still has each copied pack | A WAN request per copy, and no copies in an outage |
+| | **Each request states the sender's purge state** | Chosen. An inventory is applied once, so a later copy from a lagging sibling would have stayed for good |
+
+## Measurements
+
+The script for Z102 has 20 mounts, three proxies and two replicas behind 100 Mbit/s. One proxy carries 1.01 times the packs. The machine was loaded.
+
+| Change | WAN bytes per byte of packs |
+|---|---|
+| None | 1.39; earlier runs 1.04 to 2.05 |
+| Forwarding | 1.10, 1.19 |
+| Also a budget per proxy for second fetches from another replica | 1.05, 1.06, 1.13 |
+
+**A wrong guess** was that forwarding would be enough. Each worker also compares replicas when its proxy reports under 4 MB/s, and each of three
+proxies gets a third of the link. A worker's budget for that is small, but twenty budgets add up. What remains probably follows stalls of single
+connections on the lossy link: the mounts sent 72 to 117 hedges.
+
+## Costs and limits
+
+- A miss costs one more LAN round trip, and up to 0.9 s in the first second of a sibling's pause.
+- An idle proxy sends ten requests a second to each sibling.
+- Shared packs take twice the disk space.
+- While a proxy is down, its packs have one copy. A third proxy makes none, because a rolling restart would copy a third of the cache at each step.
+- If a replica dies for good just after a purge, an emptied proxy and its siblings disagree about it, and the emptied one takes nothing from them.
+  Its status shows that. Deleting `purge-inventories-lagging` in their caches, while they are stopped, ends it.

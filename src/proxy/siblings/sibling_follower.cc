@@ -1,0 +1,88 @@
+#include "proxy/siblings/sibling_follower.h"
+
+#include "base/json.h"
+#include "base/logging.h"
+#include "proxy/tuning.h"
+#include "proxy/upstream_error.h"
+
+namespace zenith {
+
+using namespace proxy_tuning;
+
+SiblingFollower::SiblingFollower(SiblingSet& siblings, SharedObjectLog& log,
+                                 const ProxyCache& cache, MissCollapser& misses, HttpClient& client)
+    : siblings_(siblings), log_(log), cache_(cache), misses_(misses), client_(client) {
+  for (const std::string& url : siblings.urls()) followers_.emplace_back().url = url;
+  for (Follower& follower : followers_) Poll(follower);
+}
+
+void SiblingFollower::Poll(Follower& follower) {
+  MutexLock lock(mutex_);
+  const std::string url = fmt::format("{}{}?instance={}&after={}", follower.url, kSiblingUrlPath,
+                                      follower.cursor.instance_id, follower.cursor.entry_number);
+  const LogCursor cursor = follower.cursor;
+  lock.unlock();
+  client_.Start({.url = url,
+                 .headers = siblings_.MakeRequestHeaders(follower.url),
+                 .max_response_bytes = kMiB,
+                 .connect_timeout = kSiblingStallTimeout,
+                 .stall_timeout = kSiblingStallTimeout},
+                [this, &follower, cursor](const StatusOr<HttpClientResponse>& response) {
+                  if (absl::IsCancelled(response.status())) return;
+                  const Status status = CheckUpstreamResult(follower.url, response);
+                  HandlePage(follower, cursor,
+                             status.ok() ? DecodeSharedObjectPage(response->body) : status);
+                });
+}
+
+void SiblingFollower::HandlePage(Follower& follower, LogCursor requested_cursor,
+                                 const StatusOr<SharedObjectPage>& page) {
+  const MutexLock lock(mutex_);
+  follower.is_self = page.ok() && page->end.instance_id == log_.instance_id();
+  if (follower.is_self) return;
+  siblings_.SetResponsive(follower.url, page.ok());
+  if (follower.last_result.ok() && !page.ok() && follower.log_throttle.ShouldLog()) {
+    LogWarning("cannot use a sibling: {}", page.status());
+  }
+  follower.last_result = page.status();
+  // A failed copy may have reset the cursor during the poll.
+  const bool takes_page = page.ok() && follower.cursor == requested_cursor &&
+                          follower.pending_copy_count < kMaxObjectsPerPage;
+  const bool has_more_pages = takes_page && page->objects.size() == kMaxObjectsPerPage;
+  if (takes_page) {
+    follower.cursor = page->end;
+    for (const ObjectRef& object : page->objects) {
+      if (!siblings_.ShouldHoldCopy(object.hash)) continue;
+      log_.RecordSharing(object);
+      if (!cache_.Contains(object.hash)) StartCopy(follower, object);
+    }
+  }
+  client_.Schedule(has_more_pages ? std::chrono::milliseconds(0) : kSiblingPollInterval,
+                   [this, &follower] { Poll(follower); });
+}
+
+void SiblingFollower::StartCopy(Follower& follower, const ObjectRef& object) {
+  ++follower.pending_copy_count;
+  const auto finish_copy = [this, &follower](const StatusOr<MissResult>& result) {
+    const MutexLock lock(mutex_);
+    --follower.pending_copy_count;
+    const Status& status = result.status();
+    if (!status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status))
+      follower.cursor = {};
+  };
+  misses_.Fetch({object, {.sibling_url = follower.url}, FetchPriority::kBackground}, {finish_copy});
+}
+
+nlohmann::json SiblingFollower::DescribeSiblings() const {
+  nlohmann::json siblings = nlohmann::json::array();
+  const MutexLock lock(mutex_);
+  for (const Follower& follower : followers_) {
+    if (follower.is_self) continue;
+    nlohmann::json& sibling = siblings.emplace_back(
+        nlohmann::json{{"url", follower.url}, {"pending_copies", follower.pending_copy_count}});
+    if (!follower.last_result.ok()) sibling["error"] = GetMessage(follower.last_result);
+  }
+  return siblings;
+}
+
+}  // namespace zenith

@@ -1,0 +1,47 @@
+// Polls the logs of a proxy's siblings, and copies the objects that it should hold.
+#pragma once
+
+#include <list>
+#include <nlohmann/json_fwd.hpp>
+
+#include "proxy/miss_collapser.h"
+
+namespace zenith {
+
+// The first poll reads a sibling's whole log, which fills a restarted or added proxy. The polls
+// also tell `siblings` which of them respond. Thread-safe. Stop `client`, and the client of
+// `misses`, before destroying it.
+class SiblingFollower {
+ public:
+  SiblingFollower(SiblingSet& siblings, SharedObjectLog& log, const ProxyCache& cache,
+                  MissCollapser& misses, HttpClient& client);
+
+  // Returns the "siblings" member of the proxy's status.
+  nlohmann::json DescribeSiblings() const;
+
+ private:
+  struct Follower {
+    std::string url;
+    LogCursor cursor;
+    Status last_result = UnavailableError("it has not responded yet");
+    size_t pending_copy_count = 0;
+    bool is_self = false;
+    LogThrottle log_throttle{std::chrono::minutes(10), 1};
+  };
+
+  void Poll(Follower& follower);
+  void HandlePage(Follower& follower, LogCursor requested_cursor,
+                  const StatusOr<SharedObjectPage>& page);
+  void StartCopy(Follower& follower, const ObjectRef& object) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  SiblingSet& siblings_;
+  SharedObjectLog& log_;
+  const ProxyCache& cache_;
+  MissCollapser& misses_;
+  HttpClient& client_;
+
+  mutable Mutex mutex_;  // Guards the elements of `followers_`, except for their `url`.
+  std::list<Follower> followers_;
+};
+
+}  // namespace zenith
