@@ -16,9 +16,6 @@ using namespace fetch_tuning;
 constexpr size_t kMaxHotObjects = 4096;
 constexpr Duration kMaxPathLatency = std::chrono::milliseconds(400);
 
-// Latencies up to 1.5 times the lowest plus this margin count as equal.
-constexpr std::chrono::milliseconds kLatencyMargin{15};
-
 }  // namespace
 
 void SourceSelector::Source::RecordFailure(const Status& error, MonotonicTime now,
@@ -149,7 +146,7 @@ std::vector<int> SourceSelector::RankReplicas() const {
     lowest_latency =
         std::min(lowest_latency, replicas_[replica].status.latency.value_or(lowest_latency));
   }
-  const Duration near_latency = lowest_latency * 3 / 2 + kLatencyMargin;
+  const Duration near_latency = GetMaxSimilarLatency(lowest_latency);
   std::ranges::stable_sort(order, {}, [&](int replica) {
     mutex_.AssumeHeld();
     const Duration latency = replicas_[replica].status.latency.value_or(Duration::max());

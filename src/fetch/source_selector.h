@@ -20,6 +20,11 @@ namespace zenith {
 // The proxy index of a request that goes straight to a replica.
 inline constexpr int kDirect = -1;
 
+// A replica up to the returned latency counts as no farther than one at `latency`.
+constexpr Duration GetMaxSimilarLatency(Duration latency) {
+  return latency * 3 / 2 + std::chrono::milliseconds(15);
+}
+
 // A slow source still delivers objects, so only the end of a long backoff restores its rank.
 enum class FailureKind { kError, kSlow };
 

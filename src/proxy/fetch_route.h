@@ -16,6 +16,8 @@ struct FetchRoute {
   CacheBypass cache_bypass = CacheBypass::kNone;
   // The sibling fetches a miss from the upstream. A lookup gets only what that sibling has cached.
   bool is_forwarded = false;
+  // UpstreamBalancer may replace the upstream, unless a reader waits when the fetch starts.
+  bool is_balanced = false;
 
   bool operator==(const FetchRoute&) const = default;
 };

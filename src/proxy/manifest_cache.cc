@@ -187,6 +187,28 @@ std::vector<ManifestCache::UpstreamStatus> ManifestCache::GetUpstreamStatuses() 
   return statuses;
 }
 
+std::vector<ManifestCache::Replica> ManifestCache::ListReplicas(
+    const std::string& upstream_url) const {
+  const auto is_working = [](const Upstream& upstream) {
+    return upstream.last_result.ok() && upstream.copy && upstream.copy->revision &&
+           upstream.latency && upstream.IsInUse();
+  };
+  const MutexLock lock(mutex_);
+  const auto found = upstreams_.find(upstream_url);
+  if (found == upstreams_.end() || !is_working(*found->second)) return {};
+  const Manifest& manifest = found->second->copy->manifest;
+  std::vector<Replica> replicas{{upstream_url, manifest.revision, *found->second->latency}};
+  const MonotonicTime min_request_time = GetMonotonicTime() - kMinPollingPeriod;
+  for (const auto& [url, other] : upstreams_) {
+    if (url != upstream_url && is_working(*other) && other->has_request &&
+        other->last_request_time > min_request_time &&
+        other->copy->manifest.key_list == manifest.key_list) {
+      replicas.push_back({url, other->copy->manifest.revision, *other->latency});
+    }
+  }
+  return replicas;
+}
+
 void ManifestCache::Stop() {
   const MutexLock lock(mutex_);
   is_stopped_ = true;

@@ -59,6 +59,15 @@ class ManifestCache {
   };
   std::vector<UpstreamStatus> GetUpstreamStatuses() const;
 
+  struct Replica {
+    std::string url;
+    uint64_t revision = 0;
+    Duration latency{0};
+  };
+  // Returns `upstream_url`, and then the other working upstreams with the same key list whose
+  // manifests workers have lately asked for. Empty unless `upstream_url` works.
+  std::vector<Replica> ListReplicas(const std::string& upstream_url) const;
+
   void Stop();
 
  private:

@@ -15,11 +15,10 @@ namespace {
 
 using namespace proxy_tuning;
 
-Status VerifyResult(const Hash& hash, const FetchRoute& route,
+Status VerifyResult(const Hash& hash, const FetchRoute& route, const std::string& source_url,
                     const StatusOr<HttpClientResponse>& result) {
   ProxyMetrics& metrics = ProxyMetrics::Get();
-  const std::string url =
-      (route.IsSibling() ? route.sibling_url : route.upstream_url) + MakeObjectUrlPath(hash);
+  const std::string url = source_url + MakeObjectUrlPath(hash);
   ZENITH_RETURN_IF_ERROR(CheckUpstreamResult(url, result));
   (route.IsSibling() ? metrics.sibling_bytes : metrics.upstream_bytes)
       .Increment(static_cast<double>(result->body.size()));
@@ -35,7 +34,7 @@ Status VerifyResult(const Hash& hash, const FetchRoute& route,
 // Returns the route to try before `error` is reported, if there is one.
 std::optional<FetchRoute> GetFallbackRoute(const FetchRoute& route, const Status& error) {
   if (route.upstream_url.empty()) return std::nullopt;
-  if (route.IsSibling()) return FetchRoute{route.upstream_url};
+  if (route.IsSibling() || route.is_balanced) return FetchRoute{route.upstream_url};
   if (!absl::IsDataLoss(error) || route.cache_bypass == CacheBypass::kUniqueUrl)
     return std::nullopt;
   return FetchRoute{route.upstream_url, "", EscalateCacheBypass(route.cache_bypass)};
@@ -49,11 +48,12 @@ uint64_t GetWorkerFlowId(const HttpRequest& request) {
 }
 
 MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client, SiblingSet* siblings,
-                             SharedObjectLog* shared_objects)
+                             SharedObjectLog* shared_objects, const ManifestCache* manifests)
     : cache_(*cache),
       client_(*client),
       siblings_(*siblings),
       shared_objects_(*shared_objects),
+      balancer_(*manifests),
       check_timer_(client_, [this] { CheckPendingObjects(); }),
       load_pool_("proxy-load", std::max(4, GetCoreCount())),
       // The links' windows already bound the number of queued verifications.
@@ -112,11 +112,38 @@ void MissCollapser::AddHint(const MissRequest& request) {
 MissRequest MissCollapser::PlanFirstAttempt(const PendingObject& object,
                                             MissRequest request) const {
   FetchRoute& route = request.route;
-  const bool has_reached_upstream = std::ranges::count(object.attempts, route, &Attempt::route) > 0;
-  if (!has_reached_upstream && !route.IsSibling() && route.cache_bypass == CacheBypass::kNone) {
+  if (route.IsSibling() || route.cache_bypass != CacheBypass::kNone) return request;
+  const bool has_reached_upstream = std::ranges::any_of(object.attempts, [&](const Attempt& other) {
+    return !other.route().IsSibling() && other.route().upstream_url == route.upstream_url;
+  });
+  if (!has_reached_upstream) {
     route = siblings_.PlanRoute(request.object.hash, route.upstream_url, request.may_forward);
   }
+  if (!route.IsSibling()) route = PlanUpstreamRoute(object, request);
   return request;
+}
+
+FetchRoute MissCollapser::PlanUpstreamRoute(const PendingObject& object,
+                                            const MissRequest& request) const {
+  FetchRoute route{request.route.upstream_url};
+  route.is_balanced = request.priority != FetchPriority::kDemand &&
+                      request.object.size > kMaxSmallTransferBytes &&
+                      std::ranges::count(object.attempts, route, &Attempt::route) == 0 &&
+                      balancer_.HasAlternatives(route.upstream_url);
+  return route;
+}
+
+// A worker cannot hedge around an upstream that it has not named. So its request waits in an
+// attempt at the one that it has named, which starts if the balanced attempt is stalled or slow.
+void MissCollapser::MoveWaitersToNamedUpstream(PendingObject& object) {
+  for (Attempt& attempt : object.attempts) {
+    if (!attempt.HasOtherUpstream() || attempt.waiters.empty()) continue;
+    MissRequest request = attempt.request;
+    request.route.is_balanced = false;
+    attempt.is_hinted = true;
+    std::vector<MissWaiter> waiters = std::exchange(attempt.waiters, {});
+    std::ranges::move(waiters, std::back_inserter(JoinAttempt(object, request).waiters));
+  }
 }
 
 void MissCollapser::Attempt::Promote(const MissRequest& other) {
@@ -142,7 +169,9 @@ void MissCollapser::StartDeferredAttempts(PendingObject& object) {
     if (attempt.fetch) continue;
     const MissRequest& request = attempt.request;
     const MonotonicTime now = GetMonotonicTime();
-    const bool may_compare = request.route.IsSibling() || comparison_tokens_.HasToken(now);
+    const bool may_compare =
+        request.route.IsSibling() ||
+        (request.priority == FetchPriority::kDemand && comparison_tokens_.HasToken(now));
     if (Attempt* other =
             FindBlockingAttempt(object, attempt, may_compare ? kSlowSourceBytesPerSecond : 1)) {
       other->Promote(request);
@@ -162,7 +191,7 @@ std::unique_ptr<ObjectFetch> MissCollapser::StartFetch(const MissRequest& reques
   if (route.IsSibling()) {
     return std::make_unique<SiblingFetch>(GetLink(route), siblings_, request, std::move(callback));
   }
-  return std::make_unique<UpstreamFetch>(GetLink(route), request, std::move(callback));
+  return std::make_unique<UpstreamFetch>(GetLink(route), balancer_, request, std::move(callback));
 }
 
 MissCollapser::Attempt* MissCollapser::FindBlockingAttempt(PendingObject& object,
@@ -191,6 +220,7 @@ void MissCollapser::CheckPendingObjects() {
     const auto current = next++;
     PendingObject& object = current->second;
     if (object.is_loading && IsLoadingStalled()) object.is_loading = false;
+    MoveWaitersToNamedUpstream(object);
     for (Attempt& attempt : object.attempts) {
       if (attempt.waiters.empty()) continue;
       const uint64_t rate = GetProgressRate(object, attempt);
@@ -242,17 +272,18 @@ bool MissCollapser::IsLoadingStalled() const {
 // The attempt keeps its part of the window until the object is stored, so a slow disk slows the
 // fetches down.
 void MissCollapser::VerifyAndStore(const Hash& hash, const FetchRoute& route,
-                                   uint64_t inventory_count, StatusOr<HttpClientResponse> result) {
-  verification_pool_.Submit([this, hash, route, inventory_count,
+                                   uint64_t inventory_count, const std::string& source_url,
+                                   StatusOr<HttpClientResponse> result) {
+  verification_pool_.Submit([this, hash, route, inventory_count, source_url,
                              result = std::move(result)]() mutable {
-    if (const Status error = VerifyResult(hash, route, result); !error.ok()) {
+    if (const Status error = VerifyResult(hash, route, source_url, result); !error.ok()) {
       client_.Post([this, hash, route, error] { FailAttempt(hash, route, error); });
       return;
     }
     const MissResult stored{
         .body = cache_.Store(hash, std::move(result->body), inventory_count),
         .has_crossed_wan = !route.IsSibling() || result->headers.Get(kCacheHeader) == kCacheMiss,
-        .upstream_url = route.IsSibling() ? "" : route.upstream_url};
+        .upstream_url = route.IsSibling() ? "" : source_url};
     shared_objects_.RecordStore({hash, stored.body.size()});
     client_.Post([this, hash, stored] { DeliverObject(hash, stored); });
   });
@@ -266,6 +297,10 @@ void MissCollapser::DeliverObject(const Hash& hash, const MissResult& result) {
   for (const Attempt& attempt : node.mapped().attempts) {
     if (attempt.is_comparison && attempt.route().upstream_url == result.upstream_url) {
       comparison_tokens_.Refill();
+    }
+    if (attempt.HasOtherUpstream() && result.has_crossed_wan &&
+        attempt.fetch->source_url() != result.upstream_url) {
+      balancer_.ExcludeUpstream(attempt.fetch->source_url(), kBalancingBackoff);
     }
     for (const MissWaiter& waiter : attempt.waiters) waiter.on_result(shared_result);
   }
@@ -281,10 +316,16 @@ void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const
     if (log_throttle_.ShouldLog()) LogWarning("{}", error);
     ProxyMetrics::Get().fetch_failures.Increment();
   }
+  if (attempt->HasOtherUpstream()) {
+    balancer_.ExcludeUpstream(attempt->fetch->source_url(), absl::IsNotFound(error)
+                                                                ? kNotFoundBalancingBackoff
+                                                                : kBalancingBackoff);
+  }
   Attempt failed = std::move(*attempt);
   object.attempts.erase(attempt);
   if (const std::optional<FetchRoute> fallback_route = GetFallbackRoute(route, error)) {
-    failed.request.route = *fallback_route;
+    failed.request.route =
+        route.IsSibling() ? PlanUpstreamRoute(object, failed.request) : *fallback_route;
     Attempt& fallback = JoinAttempt(object, failed.request);
     fallback.is_hinted |= failed.is_hinted;
     std::ranges::move(failed.waiters, std::back_inserter(fallback.waiters));

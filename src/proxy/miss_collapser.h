@@ -16,6 +16,7 @@
 #include "proxy/siblings/shared_object_log.h"
 #include "proxy/siblings/sibling_set.h"
 #include "proxy/tuning.h"
+#include "proxy/upstream_balancer.h"
 
 namespace zenith {
 
@@ -47,7 +48,7 @@ struct MissWaiter {
 class MissCollapser {
  public:
   MissCollapser(ProxyCache* cache, HttpClient* client, SiblingSet* siblings,
-                SharedObjectLog* shared_objects);
+                SharedObjectLog* shared_objects, const ManifestCache* manifests);
 
   // Verifies the cached copy if there is one, and fetches the object otherwise.
   void Fetch(MissRequest request, MissWaiter waiter);
@@ -64,6 +65,9 @@ class MissCollapser {
   struct Attempt {
     void Promote(const MissRequest& other);
     const FetchRoute& route() const { return request.route; }
+    bool HasOtherUpstream() const {
+      return route().is_balanced && fetch && fetch->source_url() != route().upstream_url;
+    }
 
     MissRequest request;
     std::vector<MissWaiter> waiters;
@@ -82,6 +86,8 @@ class MissCollapser {
   void AddWaiter(const MissRequest& request, MissWaiter waiter);
   void AddHint(const MissRequest& request);
   MissRequest PlanFirstAttempt(const PendingObject& object, MissRequest request) const;
+  FetchRoute PlanUpstreamRoute(const PendingObject& object, const MissRequest& request) const;
+  void MoveWaitersToNamedUpstream(PendingObject& object);
   Attempt& JoinAttempt(PendingObject& object, const MissRequest& request);
   void StartDeferredAttempts(PendingObject& object);
   std::unique_ptr<ObjectFetch> StartFetch(const MissRequest& request);
@@ -94,7 +100,7 @@ class MissCollapser {
   void StartLoading(const Hash& hash, PendingObject& object);
   bool IsLoadingStalled() const;
   void VerifyAndStore(const Hash& hash, const FetchRoute& route, uint64_t inventory_count,
-                      StatusOr<HttpClientResponse> result);
+                      const std::string& source_url, StatusOr<HttpClientResponse> result);
   void DeliverObject(const Hash& hash, const MissResult& result);
   void FailAttempt(const Hash& hash, const FetchRoute& route, const Status& error);
 
@@ -106,6 +112,7 @@ class MissCollapser {
   std::atomic<uint64_t> prefetch_call_count_ = 0;
 
   // Used on the client's thread only.
+  UpstreamBalancer balancer_;
   // By origin and FetchRoute::is_forwarded, so that lookups never queue behind held requests.
   std::map<std::pair<std::string, bool>, std::shared_ptr<UpstreamLink>> links_;
   absl::flat_hash_map<Hash, PendingObject> pending_objects_;

@@ -14,7 +14,7 @@ void ObjectFetch::Enqueue() {
 void ObjectFetch::SendRequest(HttpClientRequest request) {
   request.max_response_bytes = kMaxObjectBytes;
   request.connection_group = static_cast<int>(GetObjectClass());
-  Callback handler = MakeResultHandler();
+  HttpClient::Callback handler = MakeResultHandler();
   call_ = link_->client.Start(std::move(request), std::move(handler));
 }
 
@@ -27,7 +27,7 @@ ObjectClass ObjectFetch::GetObjectClass() const {
                                                        : ObjectClass::kMetadata;
 }
 
-ObjectFetch::Callback ObjectFetch::MakeResultHandler() {
+HttpClient::Callback ObjectFetch::MakeResultHandler() {
   if (call_) call_->Cancel();
   result_target_ = std::make_shared<ObjectFetch*>(this);
   return [weak_target = std::weak_ptr(result_target_)](StatusOr<HttpClientResponse> result) {
@@ -36,7 +36,7 @@ ObjectFetch::Callback ObjectFetch::MakeResultHandler() {
     ObjectFetch& fetch = **target;
     fetch.link_->scheduler.Remove(fetch);
     fetch.RecordResult(result);
-    std::exchange(fetch.callback_, nullptr)(std::move(result));
+    std::exchange(fetch.callback_, nullptr)(fetch.source_url_, std::move(result));
   };
 }
 

@@ -46,7 +46,7 @@ struct UpstreamLink {
 class ObjectFetch : public LinkTransfer {
  public:
   // Runs after the constructor has returned, and may destroy the fetch.
-  using Callback = std::function<void(StatusOr<HttpClientResponse>)>;
+  using Callback = std::function<void(const std::string& source_url, StatusOr<HttpClientResponse>)>;
 
   ~ObjectFetch() override;
 
@@ -54,6 +54,8 @@ class ObjectFetch : public LinkTransfer {
   // Returns the link's throughput if this download, or the queue ahead of it, has advanced within
   // `period`. Otherwise returns 0.
   virtual double GetRecentBytesPerSecond(Duration period, MonotonicTime now) const = 0;
+  // The sibling or the upstream. It may change when the download starts.
+  const std::string& source_url() const { return source_url_; }
 
  protected:
   ObjectFetch(std::shared_ptr<UpstreamLink> link, MissRequest request, Callback callback)
@@ -67,6 +69,7 @@ class ObjectFetch : public LinkTransfer {
   void Fail(const Status& error);
   virtual void RecordResult(const StatusOr<HttpClientResponse>& result) = 0;
 
+  void SetSourceUrl(std::string url) { source_url_ = std::move(url); }
   ObjectClass GetObjectClass() const;
   HttpCall* GetLeadingCall() const override { return call_.get(); }
   UpstreamLink& link() const { return *link_; }
@@ -75,10 +78,12 @@ class ObjectFetch : public LinkTransfer {
 
  private:
   // Returns a callback that finishes this fetch, unless that is destroyed or this is called again.
-  Callback MakeResultHandler();
+  HttpClient::Callback MakeResultHandler();
 
   const std::shared_ptr<UpstreamLink> link_;
   const MissRequest request_;
+  std::string source_url_ =
+      request_.route.IsSibling() ? request_.route.sibling_url : request_.route.upstream_url;
   Callback callback_;
   std::shared_ptr<ObjectFetch*> result_target_;
   std::shared_ptr<HttpCall> call_;

@@ -250,7 +250,7 @@ class SiteProxy final : public Proxy {
   SiblingSet siblings_;
   SharedObjectLog shared_objects_;
   ManifestCache manifests_{client_.get(), std::bind_front(&SiteProxy::HandleRevision, this)};
-  MissCollapser misses_{&cache_, object_client_.get(), &siblings_, &shared_objects_};
+  MissCollapser misses_{&cache_, object_client_.get(), &siblings_, &shared_objects_, &manifests_};
   ObjectServer objects_;
   SiblingFollower sibling_follower_{siblings_, shared_objects_, cache_, misses_, *client_};
   RepositoryList repositories_;

@@ -16,6 +16,10 @@ inline constexpr std::chrono::seconds kUpstreamStallTimeout{20};
 // Bounds the second fetches of slow objects. Each worker of a site has such a budget of its own.
 inline constexpr int kComparisonBurstCount = 2;
 inline constexpr std::chrono::seconds kComparisonInterval{10};
+// How long an upstream gets no fetches that name another one, after it has failed such a fetch, and
+// after it has only lacked the object.
+inline constexpr std::chrono::seconds kBalancingBackoff{30};
+inline constexpr std::chrono::seconds kNotFoundBalancingBackoff{1};
 // Hints are dropped beyond these counts. Requests are bounded by the server's connections.
 inline constexpr size_t kMaxPendingObjects = 32768;
 inline constexpr size_t kMaxPostedHints = 1 << 20;

@@ -7,14 +7,18 @@
 
 namespace zenith {
 
-UpstreamFetch::UpstreamFetch(std::shared_ptr<UpstreamLink> link, MissRequest request,
-                             Callback callback)
+UpstreamFetch::UpstreamFetch(std::shared_ptr<UpstreamLink> link, UpstreamBalancer& balancer,
+                             MissRequest request, Callback callback)
     : ObjectFetch(std::move(link), std::move(request), std::move(callback)),
+      balancer_(balancer),
       window_(this->link().windows[static_cast<size_t>(GetObjectClass())]) {
   Enqueue();
 }
 
-UpstreamFetch::~UpstreamFetch() { ReleaseWindow(); }
+UpstreamFetch::~UpstreamFetch() {
+  ReleaseWindow();
+  balancer_.RemoveOutstandingBytes(source_url(), outstanding_bytes_);
+}
 
 void UpstreamFetch::Promote(FetchPriority priority, uint64_t flow_id) {
   if (priority < this->priority()) queue_time_ = GetMonotonicTime();
@@ -47,7 +51,14 @@ void UpstreamFetch::Start() {
   start_time_ = GetMonotonicTime();
   const auto& [object, route] = std::tie(request().object, request().route);
   reservation_ = window_.RecordStart(object.size, queue_time_, start_time_);
-  HttpClientRequest http_request{.url = route.upstream_url + MakeObjectUrlPath(object.hash),
+  if (route.is_balanced && priority() != FetchPriority::kDemand) {
+    UpstreamBalancer::Choice choice = balancer_.ChooseUpstream(route.upstream_url, object.hash);
+    SetSourceUrl(std::move(choice.url));
+    extra_latency_ = choice.extra_latency;
+  }
+  outstanding_bytes_ = reservation_->reserved_bytes;
+  balancer_.AddOutstandingBytes(source_url(), outstanding_bytes_);
+  HttpClientRequest http_request{.url = source_url() + MakeObjectUrlPath(object.hash),
                                  .stall_timeout = proxy_tuning::kUpstreamStallTimeout,
                                  .reconnect_delay = kReconnectDelay};
   ApplyCacheBypass(route.cache_bypass, http_request);
@@ -63,8 +74,10 @@ void UpstreamFetch::SetSuspended(bool is_suspended) {
 
 void UpstreamFetch::RecordResult(const StatusOr<HttpClientResponse>& result) {
   if (result.ok() && result->status == 200 && reservation_) {
-    window_.RecordDelivery(*reservation_, result->body.size(), result->time_to_first_byte,
-                           GetMonotonicTime());
+    // The window would take the longer path of another replica for a queue.
+    const Duration delay = result->time_to_first_byte;
+    window_.RecordDelivery(*reservation_, result->body.size(),
+                           std::max(delay - extra_latency_, delay / 2), GetMonotonicTime());
     LogDebug(
         "fetched {} of {} bytes: queued {:.3f} s, connect {:.3f} s, first byte {:.3f} s, total "
         "{:.3f} s",

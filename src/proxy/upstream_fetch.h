@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proxy/object_fetch.h"
+#include "proxy/upstream_balancer.h"
 
 namespace zenith {
 
@@ -9,7 +10,8 @@ namespace zenith {
 // thread only.
 class UpstreamFetch final : public ObjectFetch {
  public:
-  UpstreamFetch(std::shared_ptr<UpstreamLink> link, MissRequest request, Callback callback);
+  UpstreamFetch(std::shared_ptr<UpstreamLink> link, UpstreamBalancer& balancer, MissRequest request,
+                Callback callback);
   ~UpstreamFetch() override;
 
   void Promote(FetchPriority priority, uint64_t flow_id) override;
@@ -22,7 +24,10 @@ class UpstreamFetch final : public ObjectFetch {
   void RecordResult(const StatusOr<HttpClientResponse>& result) override;
   void ReleaseWindow();
 
+  UpstreamBalancer& balancer_;
   FetchWindow& window_;
+  uint64_t outstanding_bytes_ = 0;  // As `balancer_` knows them.
+  Duration extra_latency_{0};
   const MonotonicTime creation_time_ = GetMonotonicTime();
   MonotonicTime queue_time_ = creation_time_;  // When it got its present priority.
   MonotonicTime start_time_;                   // Of the start or the last resumption.

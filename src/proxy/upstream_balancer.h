@@ -1,0 +1,42 @@
+// Spreads a proxy's speculative fetches over the replicas that are about equally near.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/hash.h"
+#include "proxy/manifest_cache.h"
+
+namespace zenith {
+
+// Each fetch goes to the replica with the fewest outstanding bytes when it starts. An overloaded
+// replica finishes fewer fetches, and so gets fewer. See journal/replica-balancing.md. Not
+// thread-safe.
+class UpstreamBalancer {
+ public:
+  struct Choice {
+    std::string url;
+    Duration extra_latency{0};  // Beyond that of the nearest candidate.
+  };
+
+  explicit UpstreamBalancer(const ManifestCache& manifests) : manifests_(manifests) {}
+
+  bool HasAlternatives(const std::string& url) const { return ListCandidates(url).size() > 1; }
+  // Returns `url`, or an alternative that has at least its revision.
+  Choice ChooseUpstream(const std::string& url, const Hash& object) const;
+
+  void AddOutstandingBytes(const std::string& url, uint64_t size);
+  void RemoveOutstandingBytes(const std::string& url, uint64_t size);
+  // `url` is no alternative to another upstream for `duration`.
+  void ExcludeUpstream(const std::string& url, Duration duration);
+
+ private:
+  // The first is `url`. Empty if that has failed.
+  std::vector<ManifestCache::Replica> ListCandidates(const std::string& url) const;
+
+  const ManifestCache& manifests_;
+  std::map<std::string, uint64_t> outstanding_bytes_;         // Without zeros.
+  std::map<std::string, MonotonicTime> exclusion_end_times_;  // Of upstreams with a manifest.
+};
+
+}  // namespace zenith
