@@ -10,17 +10,16 @@ from harness.cluster import Mount
 from harness.traces import wait_for_release
 
 VERSION_1_STEP_COUNT = 250_000
-FILE_COUNT = 512
-# Reads every file, and then looks up each pair of their names, which is absent but not private.
+FILE_COUNT = 2
+# Reads the files, and then looks up 8**6 absent names of parts that are never private.
 JOB = """
-import os, sys
+import itertools, os, sys
 os.chdir(sys.argv[1])
-names = sorted(os.listdir())
-for name in names:
+for name in ("file0", "file1"):
     open(name).read()
-for name in names:
-    for suffix in names:
-        os.access(f"{name}.{suffix}", os.F_OK)
+parts = ["file0", "file1", "tls", "gch", "x86_64", "aarch64", "atomics", "haswell"]
+for name_parts in itertools.product(parts, repeat=6):
+    os.access(".".join(name_parts), os.F_OK)
 """
 
 
