@@ -5,10 +5,12 @@ continue without it.
 """
 
 import concurrent.futures
+import contextlib
 import ctypes
 import mmap
 import os
 import random
+from pathlib import Path
 
 import pytest
 
@@ -37,7 +39,17 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)
 
 def wait_for_idle_replay(mount):
     """Waits until the replay can do nothing more before the job's next request."""
-    wait_until(lambda: mount.get_metric(PREFETCH_OPERATIONS) == 0, "an idle replay")
+    def is_watcher_runnable():
+        # A job's read wakes that thread, which only then counts as an operation.
+        for path in tasks.glob("*/stat"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if "(access-watcher) R" in path.read_text():
+                    return True
+        return False
+
+    tasks = Path(f"/proc/{mount.get_status()['worker_pid']}/task")
+    wait_until(lambda: not is_watcher_runnable() and mount.get_metric(PREFETCH_OPERATIONS) == 0,
+               "an idle replay")
 
 
 def wait_for_final_value(mount, name):

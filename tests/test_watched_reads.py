@@ -53,6 +53,7 @@ def publish_without_history(cluster, packages):
 
 def read_package(mount, contents, names):
     """Reads the first of `names`, and the others once the mount has reacted to that."""
+    wait_for_idle_replay(mount)
     check_files(mount, contents, names[:1])
     wait_for_idle_replay(mount)
     check_files(mount, contents, names[1:])

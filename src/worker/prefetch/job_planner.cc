@@ -2,6 +2,7 @@
 
 #include "trace/report_validation.h"
 #include "trace/step_resolver.h"
+#include "worker/prefetch/prefetch_activity.h"
 
 namespace zenith {
 namespace {
@@ -11,6 +12,9 @@ constexpr std::chrono::milliseconds kMaxDeferralTime{1500};
 // A job that reads this many files in a row that no trace holds has left its traces.
 constexpr int kMaxUntracedFiles = 16;
 constexpr size_t kMaxUntracedSteps = 32;
+// Absent names start no prediction, so this many share one wake-up of the pool.
+constexpr size_t kAbsentNamesPerTask = 16;
+constexpr size_t kMaxQueuedAccesses = 4096;
 constexpr size_t kMaxStepsBeforeJob = 1024;
 constexpr size_t kMinReportedSteps = 8;
 // Each exact page costs a request, so a job spends at most about 0.3 s on them.
@@ -22,7 +26,8 @@ JobPlanner::JobPlanner(const PrefetchContext& context, const Options& options)
     : context_(context),
       options_(options),
       replay_(context, options.tree,
-              options.is_profiled ? PrefetchTarget::kWorker : PrefetchTarget::kPageCache) {
+              options.is_profiled ? PrefetchTarget::kWorker : PrefetchTarget::kPageCache,
+              pattern_) {
   if (options.should_record) recorder_.emplace();
 }
 
@@ -51,9 +56,8 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
   };
   planner->replay_.SetHiddenReadCallback(on_hidden_accesses);
   planner->subtrees_.emplace(
-      context,
-      SubtreeLoader::Options{options.tree, planner->replay_.budget(), planner->replay_.pattern(),
-                             std::bind_front(on_hidden_accesses, ReleaseTracesPtr())});
+      context, SubtreeLoader::Options{options.tree, planner->replay_.budget(), planner->pattern_,
+                                      std::bind_front(on_hidden_accesses, ReleaseTracesPtr())});
   return planner;
 }
 
@@ -98,9 +102,36 @@ void JobPlanner::ObserveAccess(const Access& access) {
       access.kind == Access::Kind::kRead
           ? context_.executor().ConfirmRead(*access.entry, access.offset, access.length)
           : 0;
+  last_access_time_ = GetMonotonicTime();
+  MutexLock lock(queue_mutex_);
+  if (!pattern_->is_dense || queued_accesses_.size() >= kMaxQueuedAccesses) {
+    lock.unlock();
+    return HandleAccess(access, fetch_cost_bytes);
+  }
+  queued_accesses_.push_back({access, std::string(access.path), fetch_cost_bytes});
+  if (is_queue_task_running_ || (!access.entry && queued_accesses_.size() < kAbsentNamesPerTask))
+    return;
+  is_queue_task_running_ =
+      context_.TrySubmitTask([weak = weak_from_this(), activity = PrefetchActivity()] {
+        if (const auto self = weak.lock()) self->HandleQueuedAccesses();
+      });
+}
+
+void JobPlanner::HandleQueuedAccesses() {
+  for (MutexLock lock(queue_mutex_); (is_queue_task_running_ = !queued_accesses_.empty());) {
+    std::vector<DeferredAccess> accesses = std::exchange(queued_accesses_, {});
+    lock.unlock();
+    for (auto& [access, path, fetch_cost_bytes] : accesses) {
+      access.path = path;
+      HandleAccess(access, fetch_cost_bytes);
+    }
+    lock.lock();
+  }
+}
+
+void JobPlanner::HandleAccess(const Access& access, uint64_t fetch_cost_bytes) {
   MutexLock lock(mutex_);
   replay_.RecordFetch(fetch_cost_bytes);
-  last_access_time_ = GetMonotonicTime();
   if (access.kind == Access::Kind::kRead && !is_running_job_) {
     if (!first_read_) first_read_ = MakeStep(access);
     is_running_job_ = (access.entry->mode & 0111) != 0 || access.path != first_read_->path;
@@ -124,7 +155,7 @@ void JobPlanner::ObserveAccess(const Access& access) {
 }
 
 void JobPlanner::PlanDeferredAccesses() {
-  for (auto& [access, path] : std::exchange(deferred_accesses_, {})) {
+  for (auto& [access, path, fetch_cost_bytes] : std::exchange(deferred_accesses_, {})) {
     access.path = path;
     PlanAccess(access);
   }
@@ -172,13 +203,14 @@ void JobPlanner::RecordHiddenSteps(const Profile& steps) {
 }
 
 bool JobPlanner::NeedsExactPages(const Access& read) {
-  const MutexLock lock(mutex_);
-  if (!is_running_job_ || exact_page_count_ >= kMaxExactPageCount) return false;
   // The traced pages of a file may lie in a start pack, and the others in packs that no proxy has.
   const auto extents =
       context_.catalogs().memory_reader().GetExtents(*read.entry, read.offset, read.length);
   const std::vector<BlockRef> blocks = ListBlocks(extents.value_or(std::vector<FileExtent>()));
-  return std::ranges::adjacent_find(blocks, std::not_equal_to(), &BlockRef::pack) != blocks.end() &&
+  if (std::ranges::adjacent_find(blocks, std::not_equal_to(), &BlockRef::pack) == blocks.end())
+    return false;
+  const MutexLock lock(mutex_);
+  return is_running_job_ && exact_page_count_ < kMaxExactPageCount &&
          replay_.IsSparselyTraced(MakeStep(read));
 }
 

@@ -18,7 +18,7 @@ namespace zenith {
 
 // Traces predict what they can, densely read subtrees are loaded whole, and the heuristics see the
 // other reads. Thread-safe; never blocks.
-class JobPlanner {
+class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
  public:
   struct Options {
     MountedTree tree;
@@ -47,10 +47,13 @@ class JobPlanner {
   struct DeferredAccess {
     Access access;  // Its path is `path`.
     std::string path;
+    uint64_t fetch_cost_bytes = 0;  // See PrefetchExecutor::ConfirmRead.
   };
 
   JobPlanner(const PrefetchContext& context, const Options& options);
 
+  void HandleAccess(const Access& access, uint64_t fetch_cost_bytes);
+  void HandleQueuedAccesses();
   void HandleSearchProgress(const ReleaseTracesPtr& traces);
   // `traces` is null for the accesses of `subtrees_`.
   void ObserveHiddenAccesses(const ReleaseTracesPtr& traces, const PrefetchDirectory& directory,
@@ -66,6 +69,13 @@ class JobPlanner {
   const Options options_;
   std::shared_ptr<TraceSearch> search_;  // Constant after Create.
   std::atomic<MonotonicTime> last_access_time_ = GetMonotonicTime();
+
+  const std::shared_ptr<ReadPattern> pattern_ = std::make_shared<ReadPattern>();
+
+  // The predictions for a dense job take milliseconds, so the pool handles its accesses.
+  Mutex queue_mutex_;
+  std::vector<DeferredAccess> queued_accesses_ ABSL_GUARDED_BY(queue_mutex_);
+  bool is_queue_task_running_ ABSL_GUARDED_BY(queue_mutex_) = false;
 
   mutable Mutex mutex_;
   // Set once the process reads an executable file or a second file.

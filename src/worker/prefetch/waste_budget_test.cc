@@ -78,6 +78,18 @@ TEST(WasteBudgetTest, AJobThatFollowsItsTraceKeepsItsLookaheadByProvingAboutHalf
   EXPECT_LT(replay.checkpoint_count - early_checkpoint_count, kBlockCount * 3 / 5);
 }
 
+TEST(WasteBudgetTest, AChildSpendsAndRefillsItsParent) {
+  constexpr WasteBudget::Limits kLimits{.initial_bytes = 2 * kBlockCost.fetch_bytes};
+  const auto parent = std::make_shared<WasteBudget>();
+  WasteBudget child(parent, kLimits);
+  parent->Spend(kBlockCost);
+  const uint64_t position = child.Spend(kBlockCost);
+  EXPECT_EQ(parent->GetAvailableBytes(kLimits), 0);
+  EXPECT_EQ(child.GetAvailableBytes(kLimits), 0);
+  child.Confirm(kBlockCost, position);
+  EXPECT_EQ(child.GetAvailableBytes(kLimits), kBlockCost.fetch_bytes);
+}
+
 TEST(WasteBudgetTest, AJobThatProvesEveryBlockKeepsItsLookaheadAndThenExtendsIt) {
   WasteBudget budget;
   for (uint64_t used_bytes = 0; used_bytes < 200 * kMiB; used_bytes += kBlockBytes) {

@@ -84,19 +84,24 @@ AccessWatcher::Instance AccessWatcher::WaitForInstance() {
 void AccessWatcher::RunWatcher() {
   pthread_setname_np(pthread_self(), "access-watcher");
   std::string buffer(64 * kKiB, '\0');
+  std::optional<PrefetchActivity> activity;  // From an event until the queue is empty.
   while (const Instance instance = WaitForInstance()) {
     std::array<pollfd, 2> events = {{{instance->get(), POLLIN}, {stop_event_.get(), POLLIN}}};
-    poll(events.data(), events.size(), kIdleTimeout.count());
-    const PrefetchActivity activity;
+    if (!activity) {
+      poll(events.data(), events.size(), kIdleTimeout.count());
+      activity.emplace();
+    }
     const size_t size = std::max<ssize_t>(read(instance->get(), buffer.data(), buffer.size()), 0);
     for (const auto& [watched, accesses, proven_blocks] : MatchEvents({buffer.data(), size})) {
       // After a switch, a name in the live tree may stand for another file.
       if (!watched->tree.is_live || watched->tree.revision == table_.GetLiveRevision())
         (*watched->on_accesses)(*watched->directory, accesses, proven_blocks);
     }
-    if (size < buffer.size() / 2) std::this_thread::sleep_for(kBatchInterval);
+    if (size == 0) activity.reset();
+    if (size > 0 && size < buffer.size() / 2) std::this_thread::sleep_for(kBatchInterval);
     const MutexLock lock(mutex_);
     if (GetMonotonicTime() - last_use_time_ < kIdleTimeout) continue;
+    activity.reset();
     instance_ = nullptr;
     watch_ids_.clear();
     items_.Clear();

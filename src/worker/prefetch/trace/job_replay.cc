@@ -23,9 +23,11 @@ void AppendSteps(const ReleaseTraces& traces, std::span<const uint32_t> units, P
 
 }  // namespace
 
-JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target)
+JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target,
+                     std::shared_ptr<ReadPattern> pattern)
     : context_(context),
       tree_(tree),
+      pattern_(std::move(pattern)),
       queues_{{{TraceReplay::Kind::kNearby,
                 MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true})},
                {TraceReplay::Kind::kOrdered, MakeStream({target, budget_, kOrderedLimits,

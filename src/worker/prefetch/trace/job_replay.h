@@ -16,7 +16,8 @@ namespace zenith {
 class JobReplay {
  public:
   // `target` is kPageCache, or kWorker for a job whose every access is to stay visible.
-  JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target);
+  JobReplay(const PrefetchContext& context, const MountedTree& tree, PrefetchTarget target,
+            std::shared_ptr<ReadPattern> pattern = std::make_shared<ReadPattern>());
 
   // `on_room` runs on the executor's thread when a batch has started, and should call Refill.
   void SetRoomCallback(std::function<void()> on_room) { on_room_ = std::move(on_room); }
@@ -48,9 +49,8 @@ class JobReplay {
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
 
-  // The job's other predictors share these.
+  // The job's other predictors share it.
   const std::shared_ptr<WasteBudget>& budget() const { return budget_; }
-  const std::shared_ptr<ReadPattern>& pattern() const { return pattern_; }
 
  private:
   struct Release {
@@ -87,7 +87,7 @@ class JobReplay {
   const PrefetchContext& context_;
   const MountedTree tree_;
   const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
-  const std::shared_ptr<ReadPattern> pattern_ = std::make_shared<ReadPattern>();
+  const std::shared_ptr<ReadPattern> pattern_;
   const std::array<Queue, 2> queues_;
   const PrefetchStreamPtr distant_stream_ = MakeStream({PrefetchTarget::kSite});
   const PrefetchStreamPtr catalog_stream_ =

@@ -1,6 +1,7 @@
 #include "worker/prefetch/trace/trace_replay.h"
 
 #include <bit>
+#include <ranges>
 
 #include "worker/prefetch/tuning.h"
 
@@ -13,6 +14,10 @@ constexpr uint64_t kMinPackageCount = 4;
 // Up to this many unread chunks between two read ones count as used, because a job may use a chunk
 // without reading its checkpoint.
 constexpr size_t kMaxInferredGap = 2;
+// The round trips on entering a package take as long as preloading this much of it.
+constexpr double kPackageEntryBytes = 8 * kMiB;
+// More would fill the executor's queue, which then refuses the chunks of the job.
+constexpr size_t kMaxDistantUnitsPerCall = 1 << 14;
 constexpr uint64_t kDistantRefillBytes = kDistantWindowBytes / 8;
 
 std::string_view GetDirectory(std::string_view path) { return path.substr(0, path.rfind('/') + 1); }
@@ -274,8 +279,47 @@ void TraceReplay::FillNearbyChunk() {
   }
 }
 
+std::vector<TraceReplay::Cursor> TraceReplay::RankPackages() const {
+  const TraceMask traces = ranking_.eligible_traces();
+  std::vector<std::pair<double, Cursor>> packages;
+  for (uint32_t unit = 0; unit < states_.size(); ++unit) {
+    if (model_.units()[unit].kind != StepKind::kRead) continue;
+    Cursor package = FindGroup(unit, GetMaxPackageBytes());
+    package.traces = package.name_traces = traces;
+    // The earlier the traces reach a package, the sooner this job will, and so refund its cost.
+    double urgency = 0;
+    TraceMask unseen_traces = traces;
+    for (; unit < package.end_index; ++unit) {
+      for (TraceMask found = model_.units()[unit].traces & unseen_traces; found != 0;
+           found &= found - 1) {
+        const int trace = std::countr_zero(found);
+        const auto step_count = static_cast<double>(model_.GetOrder(trace).size());
+        urgency += 1 / (0.25 + model_.GetPosition(trace, unit) / step_count);
+        unseen_traces &= ~(1U << trace);
+      }
+    }
+    --unit;
+    const auto cost_bytes =
+        static_cast<double>(model_.GetCostBytes(package.index, package.end_index));
+    if (urgency > 0)
+      packages.emplace_back(urgency * (1 + kPackageEntryBytes / cost_bytes), package);
+  }
+  std::ranges::stable_sort(packages, {}, &std::pair<double, Cursor>::first);
+  const auto cursors = std::views::values(packages);
+  return {cursors.begin(), cursors.end()};
+}
+
 void TraceReplay::FillOrderedChunk() {
   const bool is_unordered = ranking_.IsUnordered();
+  if (is_unordered && is_dense_) {
+    if (!packages_) packages_ = RankPackages();
+    auto remaining_bytes = static_cast<int64_t>(kMaxChunkBytes);
+    for (; !packages_->empty(); packages_->pop_back()) {
+      TakeUnits(packages_->back(), Kind::kOrdered, remaining_bytes);
+      if (remaining_bytes <= 0) return;
+    }
+    return;
+  }
   if (!is_unordered && slow_start_.new_bytes >= slow_start_.max_new_bytes) return;
   const uint64_t earlier_bytes =
       slow_start_.is_last_chunk_new && !is_unordered ? slow_start_.new_bytes : ordered_bytes_;
@@ -301,7 +345,9 @@ std::vector<uint32_t> TraceReplay::TakeDistantUnits() {
   next_distant_progress_bytes_ = progress_bytes_ + kDistantRefillBytes;
   const int leader = ranking_.leader();
   for (const uint32_t unit : model_.GetOrder(leader).subspan(ranking_.GetPosition(leader))) {
-    if (distant_bytes_ > kDistantWindowBytes + 2 * progress_bytes_) break;
+    if (distant_bytes_ > kDistantWindowBytes + 2 * progress_bytes_ ||
+        units.size() == kMaxDistantUnitsPerCall)
+      break;
     if (states_[unit].is_distant || !ranking_.selection().Holds(model_, unit)) continue;
     states_[unit].is_distant = true;
     distant_bytes_ += model_.GetCostBytes(unit, unit + 1);
@@ -313,6 +359,7 @@ std::vector<uint32_t> TraceReplay::TakeDistantUnits() {
 void TraceReplay::ForgetChunks() {
   for (UnitState& state : states_) state.chunk_number = 0;
   chunks_ = {};
+  packages_.reset();
   slow_start_ = {.is_last_chunk_new = false};
   ordered_bytes_ = 0;
   ordered_cursor_.index =

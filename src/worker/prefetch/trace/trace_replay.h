@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "absl/container/flat_hash_set.h"
 #include "worker/prefetch/trace/trace_ranking.h"
@@ -84,6 +85,8 @@ class TraceReplay {
   }
   void FillNearbyChunk();
   void FillOrderedChunk();
+  // Returns the packages of the eligible traces, the most profitable one to prefetch last.
+  std::vector<Cursor> RankPackages() const;
   void InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units);
   // Returns the outermost directory of `path` that the job had not been in, with a trailing slash.
   std::string_view EnterDirectories(std::string_view path);
@@ -106,6 +109,8 @@ class TraceReplay {
   std::array<Cursor, 2> groups_;  // By kind: the rest of the group that the last chunk ended in.
   std::vector<bool> observed_files_;  // By path.
   Cursor ordered_cursor_;
+  // The rest of RankPackages. It replaces `ordered_cursor_` for an unordered, dense job.
+  std::optional<std::vector<Cursor>> packages_;
   bool was_unordered_ = false;
   bool is_dense_ = false;
   // Limits the content that only a new leader predicts, because a single file can change the

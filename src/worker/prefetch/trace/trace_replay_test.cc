@@ -65,6 +65,11 @@ class SimulatedJob {
   explicit SimulatedJob(const std::vector<Trace>& traces, bool is_cached = false)
       : model_(BuildTraceSet(traces)), is_cached_(is_cached) {}
 
+  SimulatedJob& SetDense() {
+    replay_.SetDense(true);
+    return *this;
+  }
+
   Outcome Run(const Trace& job) {
     Outcome outcome;
     std::set<uint32_t> read_units;
@@ -158,6 +163,24 @@ TEST(TraceReplayTest, AJobInANewOrderMissesAboutOncePerPackage) {
     EXPECT_LT(outcome.unreported_count, job.steps.size() / 50) << seed;
     EXPECT_LT(outcome.falsely_reported_count, job.steps.size() / 15) << seed;
   }
+}
+
+TEST(TraceReplayTest, ADenseJobInANewOrderGetsTheSmallPackagesAheadOfTheLargeOnes) {
+  const auto make_job = [](uint32_t seed) {
+    std::vector<int> packages(400);
+    std::iota(packages.begin(), packages.end(), 0);
+    std::ranges::shuffle(packages, std::mt19937(seed));
+    Trace job;
+    for (const int package : packages) {
+      const Trace part = MakeTrace({std::to_string(package)}, package % 10 == 0 ? 400 : 8);
+      job.steps.insert(job.steps.end(), part.steps.begin(), part.steps.end());
+    }
+    return job;
+  };
+  const std::vector<Trace> traces = {make_job(1), make_job(2)};
+  const Outcome outcome = SimulatedJob(traces).SetDense().Run(make_job(3));
+  EXPECT_LT(outcome.miss_count, SimulatedJob(traces).Run(make_job(3)).miss_count * 3 / 4);
+  EXPECT_EQ(outcome.wasted_count, 0);
 }
 
 TEST(TraceReplayTest, AJobInANewOrderGetsAPackageThatItsLeaderLacks) {
