@@ -26,6 +26,8 @@ struct ProxyMetrics {
       GetCounter("zenith_proxy_upstream_fetches_total", "Object requests sent to upstreams.");
   Counter& upstream_bytes =
       GetCounter("zenith_proxy_upstream_bytes_total", "Object bytes received from upstreams.");
+  Counter& early_ranges = GetCounter("zenith_proxy_early_ranges_total",
+                                     "Demanded ranges that arrived before their packs.");
   Counter& sibling_fetches =
       GetCounter("zenith_proxy_sibling_fetches_total", "Object requests sent to sibling proxies.");
   Counter& sibling_bytes =

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "http/protocol.h"
+#include "proxy/early_range.h"
 #include "proxy/metrics.h"
 #include "proxy/siblings/sibling_fetch.h"
 #include "proxy/tuning.h"
@@ -91,9 +92,10 @@ void MissCollapser::AddWaiter(const MissRequest& request, MissWaiter waiter) {
   const auto [found, is_new] = pending_objects_.try_emplace(request.object.hash);
   PendingObject& object = found->second;
   if (is_new && cache_.Contains(request.object.hash)) StartLoading(request.object.hash, object);
-  Attempt& attempt = JoinAttempt(object, PlanFirstAttempt(object, request));
-  if (waiter.report_progress) waiter.report_progress(GetProgressRate(object, attempt));
-  attempt.waiters.push_back(std::move(waiter));
+  const auto report_progress = waiter.report_progress;
+  const Attempt& attempt =
+      JoinAttempt(object, PlanFirstAttempt(object, request), {std::move(waiter)});
+  if (report_progress) report_progress(GetProgressRate(object, attempt));
 }
 
 void MissCollapser::AddHint(const MissRequest& request) {
@@ -141,8 +143,7 @@ void MissCollapser::MoveWaitersToNamedUpstream(PendingObject& object) {
     MissRequest request = attempt.request;
     request.route.is_balanced = false;
     attempt.is_hinted = true;
-    std::vector<MissWaiter> waiters = std::exchange(attempt.waiters, {});
-    std::ranges::move(waiters, std::back_inserter(JoinAttempt(object, request).waiters));
+    JoinAttempt(object, request, std::exchange(attempt.waiters, {}));
   }
 }
 
@@ -153,10 +154,18 @@ void MissCollapser::Attempt::Promote(const MissRequest& other) {
 }
 
 MissCollapser::Attempt& MissCollapser::JoinAttempt(PendingObject& object,
-                                                   const MissRequest& request) {
+                                                   const MissRequest& request,
+                                                   std::vector<MissWaiter> waiters) {
   auto attempt = std::ranges::find(object.attempts, request.route, &Attempt::route);
   if (attempt == object.attempts.end()) attempt = object.attempts.insert(attempt, {request});
   attempt->Promote(request);
+  for (MissWaiter& waiter : waiters) {
+    const bool is_underway = std::ranges::any_of(object.attempts, [](const Attempt& other) {
+      return !other.route().IsLookup() && other.fetch && other.fetch->HasStarted();
+    });
+    if (!object.is_loading && !is_underway) StartRangeFetch(*attempt, waiter);
+    attempt->waiters.push_back(std::move(waiter));
+  }
   StartDeferredAttempts(object);
   check_timer_.RunAfter(kProgressReportInterval);
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
@@ -192,6 +201,29 @@ std::unique_ptr<ObjectFetch> MissCollapser::StartFetch(const MissRequest& reques
     return std::make_unique<SiblingFetch>(GetLink(route), siblings_, request, std::move(callback));
   }
   return std::make_unique<UpstreamFetch>(GetLink(route), balancer_, request, std::move(callback));
+}
+
+void MissCollapser::StartRangeFetch(Attempt& attempt, const MissWaiter& waiter) {
+  if (!waiter.range || attempt.range_fetch || attempt.route().IsSibling()) return;
+  const std::shared_ptr<UpstreamLink> link = GetLink(attempt.route());
+  if (!ShouldFetchRangeEarly(*link, attempt.request, *waiter.range)) return;
+  attempt.range_fetch = FetchRangeEarly(
+      link, balancer_, attempt.request, *waiter.range,
+      std::bind_front(&MissCollapser::DeliverRange, std::ref(attempt), *waiter.range));
+}
+
+void MissCollapser::DeliverRange(Attempt& attempt, ByteRange range,
+                                 std::optional<std::string> bytes) {
+  attempt.range_fetch.reset();
+  if (!bytes) return;
+  // The result names no upstream, since a range does not show that one delivers packs.
+  const StatusOr<MissResult> result = MissResult{
+      .body = HttpBody::FromString(*std::move(bytes)), .has_crossed_wan = true, .is_range = true};
+  attempt.is_hinted = true;
+  std::erase_if(attempt.waiters, [&](const MissWaiter& waiter) {
+    if (waiter.range == range) waiter.on_result(result);
+    return waiter.range == range;
+  });
 }
 
 MissCollapser::Attempt* MissCollapser::FindBlockingAttempt(PendingObject& object,
@@ -321,14 +353,13 @@ void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const
                                                                 ? kNotFoundBalancingBackoff
                                                                 : kBalancingBackoff);
   }
+  attempt->range_fetch.reset();  // Its callback refers to `attempt`.
   Attempt failed = std::move(*attempt);
   object.attempts.erase(attempt);
   if (const std::optional<FetchRoute> fallback_route = GetFallbackRoute(route, error)) {
     failed.request.route =
         route.IsSibling() ? PlanUpstreamRoute(object, failed.request) : *fallback_route;
-    Attempt& fallback = JoinAttempt(object, failed.request);
-    fallback.is_hinted |= failed.is_hinted;
-    std::ranges::move(failed.waiters, std::back_inserter(fallback.waiters));
+    JoinAttempt(object, failed.request, std::move(failed.waiters)).is_hinted |= failed.is_hinted;
     return;
   }
   StartDeferredAttempts(object);

@@ -26,6 +26,7 @@ uint64_t GetWorkerFlowId(const HttpRequest& request);
 struct MissResult {
   HttpBody body;
   bool has_crossed_wan = false;  // It was in no cache of the site.
+  bool is_range = false;         // `body` is only MissWaiter::range, and is not verified.
   std::string upstream_url;      // Set if this proxy has fetched it from there.
 };
 
@@ -34,6 +35,8 @@ struct MissWaiter {
   std::function<void(const StatusOr<MissResult>&)> on_result;
   // Optional; see kUpstreamRateHeader. Returns false if the waiter is gone.
   std::function<bool(uint64_t bytes_per_second)> report_progress;
+  // Set if the waiter needs only this part now, and verifies it. See FetchRangeEarly.
+  std::optional<ByteRange> range;
 };
 
 // Requests for one object are grouped by route into attempts, of which normally one runs at a time.
@@ -73,6 +76,7 @@ class MissCollapser {
     std::vector<MissWaiter> waiters;
     bool is_hinted = false;              // It goes on without waiters.
     std::unique_ptr<ObjectFetch> fetch;  // Null while it is deferred.
+    std::unique_ptr<ObjectFetch> range_fetch;
     bool is_comparison = false;
     MonotonicTime fetch_time;  // When `fetch` was created.
   };
@@ -88,9 +92,12 @@ class MissCollapser {
   MissRequest PlanFirstAttempt(const PendingObject& object, MissRequest request) const;
   FetchRoute PlanUpstreamRoute(const PendingObject& object, const MissRequest& request) const;
   void MoveWaitersToNamedUpstream(PendingObject& object);
-  Attempt& JoinAttempt(PendingObject& object, const MissRequest& request);
+  Attempt& JoinAttempt(PendingObject& object, const MissRequest& request,
+                       std::vector<MissWaiter> waiters = {});
   void StartDeferredAttempts(PendingObject& object);
   std::unique_ptr<ObjectFetch> StartFetch(const MissRequest& request);
+  void StartRangeFetch(Attempt& attempt, const MissWaiter& waiter);
+  static void DeliverRange(Attempt& attempt, ByteRange range, std::optional<std::string> bytes);
   // Returns the attempt for which `attempt` should wait, if any.
   static Attempt* FindBlockingAttempt(PendingObject& object, const Attempt& attempt,
                                       double min_bytes_per_second);

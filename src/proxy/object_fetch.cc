@@ -8,11 +8,12 @@ ObjectFetch::~ObjectFetch() {
 }
 
 void ObjectFetch::Enqueue() {
-  link_->scheduler.Add(*this, request_.priority, request_.flow_id, request_.object.size);
+  link_->scheduler.Add(*this, request_.priority, request_.flow_id, request_.GetExpectedBytes());
 }
 
 void ObjectFetch::SendRequest(HttpClientRequest request) {
   request.max_response_bytes = kMaxObjectBytes;
+  request.range = request_.range;
   request.connection_group = static_cast<int>(GetObjectClass());
   HttpClient::Callback handler = MakeResultHandler();
   call_ = link_->client.Start(std::move(request), std::move(handler));
@@ -22,6 +23,7 @@ void ObjectFetch::Fail(const Status& error) {
   link_->client.Post(std::bind_front(MakeResultHandler(), error));
 }
 
+// A range counts as its pack, whose connections deliver it in one round trip.
 ObjectClass ObjectFetch::GetObjectClass() const {
   return request_.object.size > kMaxSmallTransferBytes ? ObjectClass::kPack
                                                        : ObjectClass::kMetadata;

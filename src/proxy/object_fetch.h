@@ -19,6 +19,9 @@ struct MissRequest {
   uint64_t flow_id = 0;  // The flows of one priority take turns on the link.
   // False for a request that a sibling has forwarded, so that proxies never wait in a cycle.
   bool may_forward = true;
+  std::optional<ByteRange> range;  // Set only by FetchRangeEarly.
+
+  uint64_t GetExpectedBytes() const { return range ? range->size : object.size; }
 };
 
 // Each class has its own connections. A burst of catalogs would otherwise occupy those whose
@@ -37,6 +40,8 @@ struct UpstreamLink {
         scheduler(client, FetchWindow::kInitialBytes, 2 * FetchWindow::kMaxFetches) {}
 
   HttpClient& client;
+  // As the first object response states it, until a request for a range gets the whole object.
+  std::optional<bool> accepts_ranges;
   LinkScheduler scheduler;
   std::array<FetchWindow, 2> windows{FetchWindow(GetWarmConnectionCount(ObjectClass::kPack)),
                                      FetchWindow(GetWarmConnectionCount(ObjectClass::kMetadata))};
@@ -54,6 +59,7 @@ class ObjectFetch : public LinkTransfer {
   // Returns the link's throughput if this download, or the queue ahead of it, has advanced within
   // `period`. Otherwise returns 0.
   virtual double GetRecentBytesPerSecond(Duration period, MonotonicTime now) const = 0;
+  bool HasStarted() const { return call_ != nullptr; }
   // The sibling or the upstream. It may change when the download starts.
   const std::string& source_url() const { return source_url_; }
 

@@ -32,6 +32,17 @@ MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
   return miss;
 }
 
+// No cache may keep `body`, which is not verified.
+HttpResponse MakeEarlyRangeResponse(const HttpHeaders& request_headers, const HttpBody& body) {
+  const uint64_t pack_size = ParseFetchHeader(request_headers).object_bytes;
+  const ByteRange range = *ParseRangeHeader(*request_headers.Get("Range"), pack_size);
+  HttpResponse response{206, {}, body};
+  response.headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", range.offset,
+                                                    range.offset + range.size - 1, pack_size));
+  response.headers.Add("Cache-Control", "no-store");
+  return response;
+}
+
 bool ReportProgress(const HttpResponder& responder, uint64_t bytes_per_second) {
   HttpHeaders headers;
   headers.Add(kUpstreamRateHeader, std::to_string(bytes_per_second));
@@ -57,8 +68,13 @@ void ObjectServer::ServeObject(std::string upstream_url, const Hash& hash,
     metrics_.errors.Increment();
     responder.Send(MakeUpstreamErrorResponse(result.status()));
   };
-  if (ParseFetchHeader(request.headers).needs_progress_reports) {
+  if (const FetchHeader fetch = ParseFetchHeader(request.headers); fetch.needs_progress_reports) {
     waiter.report_progress = std::bind_front(&ReportProgress, responder);
+    if (miss.priority == FetchPriority::kDemand && miss.route.cache_bypass == CacheBypass::kNone) {
+      waiter.range =
+          ParseRangeHeader(request.headers.Get("Range").value_or(""), fetch.object_bytes);
+      if (waiter.range && waiter.range->size == 0) waiter.range.reset();
+    }
   }
   misses_.Fetch(std::move(miss), std::move(waiter));
 }
@@ -92,7 +108,8 @@ HttpResponse ObjectServer::AcceptHints(const std::string& upstream_url,
 
 HttpResponse ObjectServer::MakeResponse(const Hash& hash, const HttpHeaders& request_headers,
                                         const MissResult& result) {
-  HttpResponse response = MakeObjectResponse(request_headers, result.body);
+  HttpResponse response = result.is_range ? MakeEarlyRangeResponse(request_headers, result.body)
+                                          : MakeObjectResponse(request_headers, result.body);
   const uint64_t size = response.body.size();
   const bool is_hot = has_siblings_ && hot_objects_.RecordRequest(hash, size, GetMonotonicTime());
   if (is_hot && size >= kMinSpreadBytes && request_headers.Contains(kMaySpreadHeader)) {

@@ -16,6 +16,11 @@ inline constexpr std::chrono::seconds kUpstreamStallTimeout{20};
 // Bounds the second fetches of slow objects. Each worker of a site has such a budget of its own.
 inline constexpr int kComparisonBurstCount = 2;
 inline constexpr std::chrono::seconds kComparisonInterval{10};
+// A demanded range is fetched beside its pack if the pack is at least this large, and this many
+// times the range, and the upstream is this far. journal/early-ranges.md has the measurements.
+inline constexpr uint64_t kMinEarlyRangePackBytes = 512 * kKiB;
+inline constexpr uint64_t kPackBytesPerEarlyByte = 4;
+inline constexpr std::chrono::milliseconds kMinEarlyRangeRoundTrip{25};
 // How long an upstream gets no fetches that name another one, after it has failed such a fetch, and
 // after it has only lacked the object.
 inline constexpr std::chrono::seconds kBalancingBackoff{30};

@@ -50,7 +50,7 @@ void UpstreamFetch::Start() {
   is_running_ = true;
   start_time_ = GetMonotonicTime();
   const auto& [object, route] = std::tie(request().object, request().route);
-  reservation_ = window_.RecordStart(object.size, queue_time_, start_time_);
+  reservation_ = window_.RecordStart(request().GetExpectedBytes(), queue_time_, start_time_);
   if (route.is_balanced && priority() != FetchPriority::kDemand) {
     UpstreamBalancer::Choice choice = balancer_.ChooseUpstream(route.upstream_url, object.hash);
     SetSourceUrl(std::move(choice.url));
@@ -73,6 +73,9 @@ void UpstreamFetch::SetSuspended(bool is_suspended) {
 }
 
 void UpstreamFetch::RecordResult(const StatusOr<HttpClientResponse>& result) {
+  if (result.ok() && result->status == 200 && !link().accepts_ranges) {
+    link().accepts_ranges = result->headers.Get("Accept-Ranges") == "bytes";
+  }
   if (result.ok() && result->status == 200 && reservation_) {
     // The window would take the longer path of another replica for a queue.
     const Duration delay = result->time_to_first_byte;
