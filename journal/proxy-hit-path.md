@@ -35,6 +35,19 @@ Squid answered the 128 KiB requests at 0.21 to 0.25 GB/s and 3.9 to 4.8 CPU s/GB
   index's mutex and the metrics' counters; that is the suspect, not a measured cause.
 - Leaving BBR for CUBIC on the LAN gained a quarter by itself; see [wan-connections.md](wan-connections.md).
 
+## CPU time in a storm
+
+Each proxy of a storm of 40 machines used 20 CPU s to send 1.5 GB. `perf` on one of two proxies, during eight jobs of 190,000 files, showed why:
+
+| Share | Work |
+|---|---|
+| 49% | Trace reports. Every proxy expanded each worker's report, about 0.3 s each, before it could tell a duplicate, and an admitted one again |
+| 16% | The lookup of a hit, mostly `mmap`, `mincore` and `munmap` of the whole pack, which keep `sendfile` from blocking the event loop |
+| 9% | `sendfile` |
+
+So that cost grows with the workers and their files, not with the bytes. A proxy no longer expands reports, and checks only the pages of the requested
+range. Remembering the result for 250 ms would save all three calls, but failed the test that an evicted entry is never offered for `sendfile`.
+
 ## Misses
 
 - **Verify, store, then serve.** Streaming a miss to its waiters would save 17 ms at 1 Gbit/s, but would send unverified

@@ -57,7 +57,10 @@ void ObjectServer::ServeObject(std::string upstream_url, const Hash& hash,
   MissRequest miss = MakeMissRequest(std::move(upstream_url), hash, request);
   shared_objects_.RecordUse(miss.object, miss.flow_id);
   if (miss.route.cache_bypass == CacheBypass::kNone) {
-    if (const std::optional<HttpBody> object = cache_.Find(hash)) {
+    const ByteRange range =
+        ParseRangeHeader(request.headers.Get("Range").value_or(""), kMaxObjectBytes)
+            .value_or(ByteRange{0, kMaxObjectBytes});
+    if (const std::optional<HttpBody> object = cache_.Find(hash, range)) {
       return responder.Send(MakeResponse(hash, request.headers, {*object}));
     }
   }

@@ -12,8 +12,8 @@ constexpr std::chrono::milliseconds kDiskStallTime{500};
 
 }  // namespace
 
-std::optional<HttpBody> ProxyCache::Find(const Hash& hash) {
-  std::optional<CacheExtent> extent = disk_->FindVerified(hash);
+std::optional<HttpBody> ProxyCache::Find(const Hash& hash, ByteRange range) {
+  std::optional<CacheExtent> extent = disk_->FindVerifiedForRange(hash, range.offset, range.size);
   if (!extent) return memory_.Find(hash);
   return HttpBody::FromDescriptor(extent->descriptor, {extent->offset, extent->size},
                                   std::move(extent->owner));

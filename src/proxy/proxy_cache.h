@@ -26,8 +26,9 @@ class ProxyCache {
  public:
   explicit ProxyCache(std::unique_ptr<DiskCache> disk) : disk_(std::move(disk)) {}
 
-  // Never blocks. May miss an object that Load would return.
-  std::optional<HttpBody> Find(const Hash& hash);
+  // Never blocks. May miss an object that Load would return. Only `range` of the result is sure to
+  // be readable without waiting for the disk.
+  std::optional<HttpBody> Find(const Hash& hash, ByteRange range = {0, UINT64_MAX});
 
   // Never blocks.
   bool Contains(const Hash& hash) const { return disk_->Contains(hash) || memory_.Contains(hash); }

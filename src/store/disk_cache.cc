@@ -129,12 +129,20 @@ class SegmentedCache final : public DiskCache {
   }
 
   std::optional<CacheExtent> FindVerified(const Hash& hash) override {
+    return FindVerifiedForRange(hash, 0, UINT64_MAX);
+  }
+
+  std::optional<CacheExtent> FindVerifiedForRange(const Hash& hash, uint64_t offset,
+                                                  uint64_t size) override {
     std::optional<Location> location = Find(MakeKey(hash));
     if (!location || !IsReadyToSend(*location) || DetectModification(*location->segment)) {
       return std::nullopt;
     }
+    const IndexEntry& entry = location->entry;
+    if (offset >= entry.size) std::tie(offset, size) = std::pair(0, entry.size);
     if (options_.checks_residency &&
-        !location->segment->IsResident(location->entry.offset, location->entry.size)) {
+        !location->segment->IsResident(entry.offset + offset,
+                                       std::min(size, entry.size - offset))) {
       // Put then stores the entry again, in case Get hangs.
       const MutexLock lock(index_mutex_);
       const auto found = index_.find(MakeKey(hash));

@@ -108,6 +108,12 @@ class DiskCache {
   // bytes in this process, its file has not been modified from outside since, and it is not about
   // to be evicted. Otherwise call Get, which restores those conditions or drops the entry.
   virtual std::optional<CacheExtent> FindVerified(const Hash& hash) = 0;
+  // The same, for a caller that sends only `size` bytes from `offset`. With `checks_residency`, the
+  // rest of the entry may be outside the page cache.
+  virtual std::optional<CacheExtent> FindVerifiedForRange(const Hash& hash, uint64_t /*offset*/,
+                                                          uint64_t /*size*/) {
+    return FindVerified(hash);
+  }
 
   // Drops the entries that `should_erase` accepts, and durably overwrites every copy of them in the
   // segment files.

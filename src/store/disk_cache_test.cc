@@ -107,6 +107,24 @@ TEST_F(DiskCacheTest, OffersOnlyResidentPagesForSendfile) {
   EXPECT_EQ(cache_->Get(hash), bytes);
 }
 
+TEST_F(DiskCacheTest, ChecksTheResidencyOfOnlyTheRangeThatIsSent) {
+  options_.checks_residency = true;
+  options_.max_bytes = 256 * kMiB;
+  Reopen();
+  const std::string bytes = std::string(8 * kMiB, 'x');
+  const Hash hash = ComputeHash(bytes);
+  ASSERT_OK(cache_->Put(hash, bytes));
+  const int descriptor = cache_->FindVerified(hash).value().descriptor;
+  struct stat attributes {};
+  ASSERT_EQ(fstat(descriptor, &attributes), 0);
+  ASSERT_EQ(ftruncate(descriptor, 4 * kMiB), 0);
+  ASSERT_EQ(ftruncate(descriptor, attributes.st_size), 0);
+  const std::array<timespec, 2> times = {attributes.st_atim, attributes.st_mtim};
+  ASSERT_EQ(futimens(descriptor, times.data()), 0);
+  EXPECT_TRUE(cache_->FindVerifiedForRange(hash, kKiB, 64 * kKiB));
+  EXPECT_FALSE(cache_->FindVerifiedForRange(hash, 7 * kMiB, UINT64_MAX));
+}
+
 TEST_F(DiskCacheTest, ErasesDataWhoseRecordWasLost) {
   const auto lose_last_record = [&] {
     cache_.reset();
