@@ -53,3 +53,19 @@ With FIFO eviction, jobs that repeatedly read three times the capacity never hit
 The filter follows LIRS. A refetched block is stored unconditionally for the first quarter of the capacity, and new blocks renew that allowance. Beyond it,
 a block is stored at its next miss, unless the cache has had a quarter of its capacity in hits since the refusal. Catalogs, and the blocks of
 `zenith prefetch`, are always stored. The filter starts empty with each daemon.
+
+## Uses that the page cache answers
+
+The libraries that every job reads were evicted first, because the disk cache saw only their first read.
+
+| Signal | Why not |
+|---|---|
+| Residency in the page cache | With more memory than cache, everything is resident |
+| Invalidate a page, or the attributes, of old files | The next job waits for a request per file, and in an outage may fail on an evicted catalog |
+| inotify on directories | Each pinned revision has its own directories, and every open costs an event |
+| **A one-shot inotify watch per file** | Chosen: revisions share the inode, and a used file costs one event per round |
+
+A round is an eighth of the capacity in new blocks. No event is read: `inotify_rm_watch` fails for a watch that has fired, so a full queue loses
+nothing. A used file's blocks are copied once they are in the older half of the log, with at most two copied bytes per new byte. Watches keep
+their inodes, so they are removed before the kernel is made to drop inodes. Files that the daemon's user cannot read get no watch, and a library that
+is only mapped by an old process gives no event. The catalogs of a renewed file are retained only while they are decoded in memory.

@@ -82,7 +82,8 @@ bool WaitForSuccessfulExit(pid_t pid) {
   return wait_status.ok() && *wait_status == 0;
 }
 
-StatusOr<pid_t> StartChildProcess(int descriptor, absl::FunctionRef<int()> function) {
+StatusOr<pid_t> StartChildProcess(std::vector<int> descriptors, absl::FunctionRef<int()> function) {
+  std::ranges::sort(descriptors);
   const pid_t parent_pid = getpid();
   const pid_t child_pid = fork();
   if (child_pid < 0) return ErrnoError(errno, "cannot fork");
@@ -90,15 +91,19 @@ StatusOr<pid_t> StartChildProcess(int descriptor, absl::FunctionRef<int()> funct
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent_pid) _exit(ESRCH);
     // The sockets and locks of a killed parent must not outlive it.
-    if (descriptor > 0) close_range(0, descriptor - 1, 0);
-    close_range(descriptor + 1, ~0U, 0);
+    int first_closed = 0;
+    for (const int descriptor : descriptors) {
+      if (descriptor > first_closed) close_range(first_closed, descriptor - 1, 0);
+      first_closed = descriptor + 1;
+    }
+    close_range(first_closed, ~0U, 0);
     _exit(function());
   }
   return child_pid;
 }
 
 Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function) {
-  ZENITH_ASSIGN_OR_RETURN(const pid_t child_pid, StartChildProcess(descriptor, function));
+  ZENITH_ASSIGN_OR_RETURN(const pid_t child_pid, StartChildProcess({descriptor}, function));
   ZENITH_ASSIGN_OR_RETURN(const int wait_status, WaitForProcess(child_pid));
   if (WIFSIGNALED(wait_status)) {
     return AbortedError("process {} received signal {}", child_pid, WTERMSIG(wait_status));

@@ -41,6 +41,7 @@ struct Location {
   std::shared_ptr<CacheSegment> segment;
   IndexEntry entry;
   bool is_near_eviction = false;
+  bool is_in_older_half = false;
 };
 
 CacheKey MakeKey(const Hash& hash) {
@@ -121,6 +122,19 @@ class SegmentedCache final : public DiskCache {
     }
     if (location->is_near_eviction) Get(hash);
     return location->segment->Read(location->entry.offset + offset, size);
+  }
+
+  uint64_t Renew(const Hash& hash) override {
+    const CacheKey key = MakeKey(hash);
+    const std::optional<Location> location = Find(key);
+    if (options_.is_read_only || !location || !location->is_in_older_half) return 0;
+    const std::optional<std::string> bytes = Get(hash);
+    if (!bytes) return 0;
+    if (location->is_near_eviction) return bytes->size();  // Get has copied it.
+    CacheAppend append;
+    append.AddEntry(key, *bytes);
+    const MutexLock write_lock(write_mutex_);
+    return Store(append).ok() ? bytes->size() : 0;
   }
 
   bool Contains(const Hash& hash) const override {
@@ -271,7 +285,7 @@ class SegmentedCache final : public DiskCache {
     const SegmentSlot& slot = segments_.at(entry.segment_number);
     const uint64_t newer_bytes = log_size_ - (slot.log_position + entry.offset + entry.size);
     return Location{slot.segment, entry,
-                    newer_bytes > statistics_.capacity_bytes / 8 * 6 && IsNearlyFull()};
+                    newer_bytes > statistics_.capacity_bytes / 8 * 6 && IsNearlyFull(), newer_bytes > statistics_.capacity_bytes / 2};
   }
 
   void RecordVerification(const CacheKey& key, const IndexEntry& checked, bool is_intact) {

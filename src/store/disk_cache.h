@@ -101,6 +101,10 @@ class DiskCache {
   virtual std::optional<std::string> ReadRange(const Hash& hash, uint64_t offset,
                                                uint64_t size) = 0;
 
+  // Records a use that read another copy. If half of the entry's lifetime has passed, copies it to
+  // the newest segment and returns its size. Otherwise returns 0.
+  virtual uint64_t Renew(const Hash& /*hash*/) { return 0; }
+
   // Looks only at the index in memory.
   virtual bool Contains(const Hash& hash) const = 0;
 

@@ -110,6 +110,13 @@ class ClientImpl final : public Client {
   bool IsCached(const BlockRef& block) const override {
     return blocks_.Locate(block) == BlockStore::Location::kLocal;
   }
+  DiskCacheUsage GetDiskCacheUsage() const override {
+    const DiskCacheStatistics disk = disk_->GetStatistics();
+    return {disk.capacity_bytes, disk.used_bytes, writer_.GetStatistics().finished_bytes};
+  }
+  uint64_t RenewBlock(const BlockRef& block) override {
+    return disk_->Renew(block.hash) + disk_->Renew(block.pack.hash);
+  }
   const TreeReader& GetBlockingReader() const override { return catalogs_.blocking_reader(); }
   const TreeReader& GetLocalReader() const override { return catalogs_.local_reader(); }
   const TreeReader& GetMemoryReader() const override { return catalogs_.memory_reader(); }

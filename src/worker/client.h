@@ -19,6 +19,12 @@
 
 namespace zenith {
 
+struct DiskCacheUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t written_bytes = 0;  // Fetched by this client. Renewals do not count.
+};
+
 class TagFollower;
 
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
@@ -87,6 +93,10 @@ class Client {
 
   // True if the memory or the disk cache holds `block`. Never blocks.
   virtual bool IsCached(const BlockRef& block) const = 0;
+
+  virtual DiskCacheUsage GetDiskCacheUsage() const { return {}; }
+  // See DiskCache::Renew.
+  virtual uint64_t RenewBlock(const BlockRef& /*block*/) { return 0; }
 
   // Copies the range of `read` to `output`, which has its length.
   virtual Status Read(const Access& read, std::span<char> output, LoadContext& loads) = 0;

@@ -55,6 +55,10 @@ class LayeredCache final : public DiskCache {
     return std::nullopt;
   }
 
+  uint64_t Renew(const Hash& hash) override {
+    return layers_.empty() ? 0 : layers_.front()->Renew(hash);
+  }
+
   bool Contains(const Hash& hash) const override {
     return std::ranges::any_of(layers_, [&](const auto& layer) { return layer->Contains(hash); });
   }

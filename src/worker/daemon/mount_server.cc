@@ -94,6 +94,7 @@ void MountServer::RunMaintenance() {
       context_.negatives().HasExcessEntries())
     ScheduleBackgroundWork();
   CheckInodeCount();
+  if (renewer_.IsRoundDue()) WakeInodeThread();
 }
 
 bool MountServer::HasExcessInodes() {
@@ -103,30 +104,48 @@ bool MountServer::HasExcessInodes() {
 }
 
 void MountServer::CheckInodeCount() {
-  if (HasExcessInodes() && !is_drop_requested_.exchange(true)) is_drop_requested_.notify_one();
+  if (HasExcessInodes()) WakeInodeThread();
+}
+
+void MountServer::WakeInodeThread() {
+  if (!has_inode_work_.exchange(true)) has_inode_work_.notify_one();
 }
 
 void MountServer::RunInodeThread(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "fuse-inodes");
   const std::stop_callback wake_on_stop(stop, [this] {
-    is_drop_requested_ = true;
-    is_drop_requested_.notify_one();
+    has_inode_work_ = true;
+    has_inode_work_.notify_one();
   });
   while (!stop.stop_requested()) {
-    is_drop_requested_.wait(false);
+    has_inode_work_.wait(false);
     if (!stop.stop_requested()) DropExcessInodes();
-    is_drop_requested_ = false;
+    if (!stop.stop_requested() && renewer_.IsRoundDue()) RenewUsedFiles();
+    has_inode_work_ = false;
   }
+}
+
+// The held files and their directories must leave the inode count well below its limit.
+std::vector<HeldFile> MountServer::ListHeldFiles() const {
+  return ListFilesToHold(context_.table(),
+                         std::min(vfs_tuning::kMaxHeldFileCount, options_.max_inode_count / 4));
+}
+
+void MountServer::RenewUsedFiles() {
+  renewer_.EndRound();
+  const StatusOr<FileDescriptor> root = OpenMount();
+  const Status status =
+      root.ok() ? renewer_.BeginRound(*root, ListHeldFiles(), dispatcher_.file_holder_pid())
+                : root.status();
+  if (!status.ok()) LogWarning("the disk cache may evict files that are in use: {}", status);
 }
 
 void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The request was decided during the previous drop.
   const size_t inode_count = context_.table().GetNodeCount();
   reaper_.RecordDrop(context_.client().GetAdoptedRevision().number);
-  // The held files and their directories must leave the inode count well below its limit.
-  const size_t max_held_count =
-      std::min(vfs_tuning::kMaxHeldFileCount, options_.max_inode_count / 4);
-  const std::vector<std::string> paths = ListFilesToHold(context_.table(), max_held_count);
+  renewer_.EndRound();
+  const std::vector<HeldFile> files = ListHeldFiles();
   const auto drop_inodes = [this] {
     const Status status = options_.drop_unused_inodes
                               ? options_.drop_unused_inodes()
@@ -135,7 +154,7 @@ void MountServer::DropExcessInodes() {
   };
   const StatusOr<FileDescriptor> root = OpenMount();
   const Status status =
-      root.ok() ? RunWithFilesHeld(*root, paths, dispatcher_.file_holder_pid(), drop_inodes)
+      root.ok() ? RunWithFilesHeld(*root, files, dispatcher_.file_holder_pid(), drop_inodes)
                 : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   inode_limit_.RecordDrop(context_.table().GetWeightedNodeCount(), GetMonotonicTime());

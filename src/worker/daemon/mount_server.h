@@ -12,6 +12,7 @@
 #include "worker/daemon/shared_state.h"
 #include "worker/fuse/memory_reclaim.h"
 #include "worker/vfs/inode_limit.h"
+#include "worker/vfs/used_file_renewer.h"
 
 namespace zenith {
 
@@ -66,19 +67,23 @@ class MountServer {
   void ScheduleBackgroundWork();
   bool HasExcessInodes();
   void CheckInodeCount();
+  void WakeInodeThread();
+  std::vector<HeldFile> ListHeldFiles() const;
   void DropExcessInodes();
+  void RenewUsedFiles();
   void RunInodeThread(const std::stop_token& stop);
 
   const MountServerOptions options_;
   const dev_t device_number_;
   InodeLimit inode_limit_;
-  std::atomic<bool> is_drop_requested_ = false;  // Wakes inode_thread_.
+  std::atomic<bool> has_inode_work_ = false;  // Wakes inode_thread_.
   MountContext context_;
   WalkGuard walks_;
   RevisionSwitcher switcher_;
   SwitchPolicy policy_;
   RootShardLoader root_shards_;
   RevisionReaper reaper_;
+  UsedFileRenewer renewer_{&context_};
   PinnedTrees pinned_trees_;
   LiveTreeGuard live_tree_guard_;
   ControlServer control_;

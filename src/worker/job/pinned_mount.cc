@@ -50,7 +50,7 @@ Status EnterUserNamespaceWithAllIds() {
   const FileDescriptor reader(pipe_ends[0]);
   FileDescriptor writer(pipe_ends[1]);
   ZENITH_ASSIGN_OR_RETURN(
-      const pid_t child_pid, StartChildProcess(reader.get(), [&] {
+      const pid_t child_pid, StartChildProcess({reader.get()}, [&] {
         char byte = 0;
         TEMP_FAILURE_RETRY(read(reader.get(), &byte, 1));  // Returns when `writer` is closed.
         for (const char* name : {"uid_map", "gid_map"}) {

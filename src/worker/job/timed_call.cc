@@ -66,7 +66,7 @@ StatusOr<std::string> CallWithTimeout(Duration timeout, const TimedFunction& fun
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
   const FileDescriptor reader(pipe_ends[0]);
   const StatusOr<pid_t> pid =
-      StartChildProcess(pipe_ends[1], [&] { return RunFunction(function, pipe_ends[1]); });
+      StartChildProcess({pipe_ends[1]}, [&] { return RunFunction(function, pipe_ends[1]); });
   close(pipe_ends[1]);
   ZENITH_RETURN_IF_ERROR(pid.status());
 

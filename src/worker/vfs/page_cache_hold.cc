@@ -9,7 +9,7 @@
 
 namespace zenith {
 
-std::vector<std::string> ListFilesToHold(const InodeTable& table, size_t max_count) {
+std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count) {
   std::vector<CachedFile> files = table.ListCachedFiles();
   absl::flat_hash_map<NodeId, uint64_t> page_counts_by_tree;
   for (const CachedFile& file : files) page_counts_by_tree[file.revision_id] += file.page_count;
@@ -19,26 +19,34 @@ std::vector<std::string> ListFilesToHold(const InodeTable& table, size_t max_cou
   });
   std::ranges::sort(files, std::greater(), &CachedFile::page_count);
   files.resize(std::min(files.size(), max_count));
-  std::vector<std::string> paths;
+  std::vector<HeldFile> held_files;
   for (const CachedFile& file : files) {
     const std::optional<Node> node = table.GetNodeByKey(file.key);
     if (!node) continue;
-    paths.push_back(file.revision_id == 0 ? node->path
+    held_files.push_back({file.key, file.revision_id == 0 ? node->path
                                           : fmt::format("{}/{}/{}", kRevisionsDirectoryPath,
-                                                        node->revision.number, node->path));
+                                                        node->revision.number, node->path)});
   }
-  return paths;
+  return held_files;
 }
 
-Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std::string>& paths,
+Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<HeldFile>& files,
                         std::atomic<pid_t>& holder_pid, absl::FunctionRef<Status()> function) {
   const auto hold_files = [&] {
     RaiseFileDescriptorLimit();
-    for (const std::string& path : paths)
-      std::ignore = openat(mount_root.get(), path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+    for (const HeldFile& file : files)
+      std::ignore = openat(mount_root.get(), file.path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+  };
+  return RunWithChildProcess({mount_root.get()}, holder_pid, hold_files, function);
+}
+
+Status RunWithChildProcess(std::vector<int> descriptors, std::atomic<pid_t>& holder_pid,
+                           absl::FunctionRef<void()> prepare, absl::FunctionRef<Status()> function) {
+  const auto run_child = [&] {
+    prepare();
     return raise(SIGSTOP);
   };
-  ZENITH_ASSIGN_OR_RETURN(const pid_t pid, StartChildProcess(mount_root.get(), hold_files));
+  ZENITH_ASSIGN_OR_RETURN(const pid_t pid, StartChildProcess(std::move(descriptors), run_child));
   holder_pid = pid;
   const auto has_stopped = [pid] {
     siginfo_t event = {};

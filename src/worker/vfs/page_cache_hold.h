@@ -11,15 +11,24 @@
 
 namespace zenith {
 
-// Returns the paths, relative to the mount's root, of at most `max_count` files whose cached pages
-// are worth keeping, the largest first.
-std::vector<std::string> ListFilesToHold(const InodeTable& table, size_t max_count);
+struct HeldFile {
+  NodeKey key;
+  std::string path;  // Relative to the mount's root.
+};
 
-// Calls `function` while the files at `paths` under `mount_root` are open, so that DropUnusedInodes
+// Returns at most `max_count` files whose cached pages are worth keeping, the largest first.
+std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count);
+
+// Calls `function` while `files` under `mount_root` are open, so that DropUnusedInodes
 // leaves their inodes and pages. Skips the files that it cannot open. A child process holds them,
 // because a thread that waits for its own mount would keep a killed daemon from exiting.
 // `holder_pid` is its ID while it exists, and 0 afterwards.
-Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<std::string>& paths,
+Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<HeldFile>& files,
                         std::atomic<pid_t>& holder_pid, absl::FunctionRef<Status()> function);
+
+// Runs `prepare` in such a child process, which keeps `descriptors` open, and then calls `function`
+// while the child exists. `prepare` may make only async-signal-safe calls, and has kHoldOpenTimeout.
+Status RunWithChildProcess(std::vector<int> descriptors, std::atomic<pid_t>& holder_pid,
+                           absl::FunctionRef<void()> prepare, absl::FunctionRef<Status()> function);
 
 }  // namespace zenith

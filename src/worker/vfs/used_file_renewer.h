@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "worker/vfs/mount_context.h"
+#include "worker/vfs/page_cache_hold.h"
+
+namespace zenith {
+
+// The disk cache sees no read that the page cache answers, so it would evict the most used files
+// first. While it fills, this class sets a one-shot inotify watch on each file with cached pages.
+// After the next eighth of the capacity, it renews the blocks of the files whose watch has fired
+// (journal/disk-cache.md). No program waits for it. All methods but IsRoundDue block, and belong to
+// one thread.
+class UsedFileRenewer {
+ public:
+  explicit UsedFileRenewer(MountContext* context) : context_(*context) {}
+
+  // Thread-safe.
+  bool IsRoundDue() const;
+  // Renews the used files and removes all watches, each of which keeps an inode in the kernel.
+  void EndRound();
+  // Watches `files` below `mount_root`, up to a quarter of the user's limit. Call EndRound first.
+  // See RunWithFilesHeld for `holder_pid`.
+  Status BeginRound(const FileDescriptor& mount_root, std::vector<HeldFile> files,
+                    std::atomic<pid_t>& holder_pid);
+
+ private:
+  struct Watch {
+    NodeKey key;
+    int id = 0;
+  };
+
+  // Returns the bytes that the disk cache has copied.
+  uint64_t RenewFile(const NodeKey& key, uint64_t max_bytes) const;
+
+  MountContext& context_;
+  std::atomic<uint64_t> round_start_bytes_ = 0;  // Of DiskCacheUsage::written_bytes.
+  FileDescriptor watcher_;
+  std::vector<Watch> watches_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,36 @@
+"""What a full disk cache keeps."""
+
+import random
+
+import pytest
+
+from harness import wait_until
+
+MIB = 1 << 20
+
+
+def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(cluster):
+    cluster.start_origin()
+    libraries = {f"lib/library{index}.so": random.randbytes(MIB // 2) for index in range(4)}
+    cluster.publish(libraries, "app")
+    for index in range(10):
+        cluster.publish({"file": random.randbytes(5 * MIB)}, f"data{index}")
+    mount = cluster.start_mount("--cache-size=32M", "--no-prefetch", "--timeout=5s")
+
+    def check_libraries():
+        assert {name: (mount.path / "app" / name).read_bytes() for name in libraries} == libraries
+
+    for index in range(10):
+        check_libraries()
+        watch_count = mount.get_metric("zenith_mount_renewal_watches_total")
+        (mount.path / f"data{index}/file").read_bytes()
+        if index > 0:  # A round needs a cache that is a quarter full.
+            wait_until(lambda count=watch_count:
+                       mount.get_metric("zenith_mount_renewal_watches_total") > count, "a round")
+    assert 0 < mount.get_metric("zenith_mount_renewed_bytes_total") < 10 * MIB
+    mount.stop()
+    cluster.origin.stop()
+    mount.start()
+    check_libraries()
+    with pytest.raises(OSError):
+        (mount.path / "data0/file").read_bytes()
