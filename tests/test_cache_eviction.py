@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from harness import wait_until
+from harness import run_zenith, wait_until
 
 MIB = 1 << 20
 
@@ -34,3 +34,19 @@ def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(clust
     check_libraries()
     with pytest.raises(OSError):
         (mount.path / "data0/file").read_bytes()
+
+
+def test_prefetch_stores_every_block_that_was_evicted_before(cluster):
+    cluster.start_origin()
+    contents = {name: random.randbytes(size * MIB) for name, size in (("first", 20), ("second", 40))}
+    for name, content in contents.items():
+        cluster.publish({"file": content}, name)
+    mount = cluster.start_mount("--cache-size=32M", "--timeout=5s")
+    for name, content in contents.items():
+        assert (mount.path / name / "file").read_bytes() == content
+        wait_until(lambda: mount.get_status()["cache"]["queued_bytes"] == 0)
+    run_zenith("prefetch", mount.path / "first")
+    mount.stop()
+    cluster.origin.stop()
+    mount.start()
+    assert (mount.path / "first/file").read_bytes() == contents["first"]

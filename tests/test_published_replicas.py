@@ -251,8 +251,9 @@ def test_proxy_relays_only_to_exact_urls_under_a_trusted_root_key(cluster, repli
         wait_until(lambda: outsider.url in list_upstreams(proxy))
         change_replicas(cluster, remove=[outsider])
         wait_until(lambda: outsider.url not in list_upstreams(proxy))
+        # `outsider` itself answers 404, so this is the proxy's own status.
+        assert not (cluster.origin.directory / "status").exists()
         assert get_proxy_status_code(proxy, f"{outsider.url}/status") == 200
-        assert outsider.request_counts["/status"] == 0
 
 
 def test_restarted_proxy_accepts_the_url_of_a_lost_change(cluster, replicas):

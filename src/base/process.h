@@ -40,8 +40,8 @@ bool WaitForSuccessfulExit(pid_t pid);
 // `function` may make only async-signal-safe calls. Blocks until the child ends.
 Status RunInChildProcess(int descriptor, absl::FunctionRef<int()> function);
 
-// Like RunInChildProcess, but keeps all `descriptors`, and returns the child's ID at once. The child
-// is killed when the calling thread ends.
+// Like RunInChildProcess, but keeps all `descriptors`, and returns the child's ID at once. The
+// child is killed when the calling thread ends.
 StatusOr<pid_t> StartChildProcess(std::vector<int> descriptors, absl::FunctionRef<int()> function);
 
 sigset_t MakeSignalSet(std::initializer_list<int> signal_numbers);

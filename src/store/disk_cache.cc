@@ -89,8 +89,8 @@ class SegmentedCache final : public DiskCache {
     for (const CacheEntry& entry : entries) {
       const CacheKey key = MakeKey(entry.hash);
       const std::optional<Location> existing = Find(key);
-      if ((existing && IsReadyToSend(*existing)) || !new_keys.insert(key).second) continue;
       if (!existing && entry.is_optional && !AdmitEntry(key, entry.bytes.size())) continue;
+      if ((existing && IsReadyToSend(*existing)) || !new_keys.insert(key).second) continue;
       if (append.size + entry.bytes.size() > max_write_bytes ||
           append.records.size() > options_.max_entries / 16) {
         status.Update(Store(std::exchange(append, {.is_direct = is_direct})));
@@ -285,7 +285,8 @@ class SegmentedCache final : public DiskCache {
     const SegmentSlot& slot = segments_.at(entry.segment_number);
     const uint64_t newer_bytes = log_size_ - (slot.log_position + entry.offset + entry.size);
     return Location{slot.segment, entry,
-                    newer_bytes > statistics_.capacity_bytes / 8 * 6 && IsNearlyFull(), newer_bytes > statistics_.capacity_bytes / 2};
+                    newer_bytes > statistics_.capacity_bytes / 8 * 6 && IsNearlyFull(),
+                    newer_bytes > statistics_.capacity_bytes / 2};
   }
 
   void RecordVerification(const CacheKey& key, const IndexEntry& checked, bool is_intact) {

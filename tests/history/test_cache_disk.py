@@ -20,6 +20,9 @@ def test_prefetch_loses_no_block_to_a_slow_cache_disk(cluster, tmp_path):
     cluster.publish(files, "app")
     mount = cluster.start_mount()
     faults = restart_with_host_faults(mount, tmp_path)
+    # A write that hangs before the command's first check of the cache would end the command there.
+    assert len(list((mount.path / "app").iterdir())) == len(files)
+    wait_until(lambda: mount.get_status()["cache"]["queued_bytes"] == 0)
     with faults.hang_disk("node", mount.cache_directory):
         command = subprocess.Popen([ZENITH_BINARY, "prefetch", mount.path / "app"])
         wait_until(lambda: command.poll() is not None

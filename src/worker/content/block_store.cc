@@ -286,7 +286,8 @@ StatusOr<bool> BlockStore::TryStoreBlocks(std::span<const BlockRef> blocks, Load
   std::vector<BlockRef> missing_blocks;
   for (const BlockRef& block : blocks) {
     // In this order, because an entry leaves the queue after it has reached the disk.
-    if (writer_.IsQueued(block.hash) || writer_.IsQueued(block.pack.hash) || IsOnDisk(block))
+    if (writer_.RequireIfQueued(block.hash) || writer_.RequireIfQueued(block.pack.hash) ||
+        IsOnDisk(block))
       continue;
     std::optional<StatusOr<SharedBytes>> outcome = loads.FindOutcome(block);
     if (!outcome) outcome = FindInMemory(block);

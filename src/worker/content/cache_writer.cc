@@ -85,9 +85,13 @@ Status CacheWriter::SyncWrites() {
   return disk_.SyncNewestEntries();
 }
 
-bool CacheWriter::IsQueued(const Hash& entry) const {
+bool CacheWriter::RequireIfQueued(const Hash& entry) {
   const MutexLock lock(mutex_);
-  return queued_entries_.contains(entry);
+  const auto found = queued_entries_.find(entry);
+  if (found == queued_entries_.end() || found->second == EntryState::kBeingWrittenAsOptional)
+    return false;
+  found->second = EntryState::kRequired;
+  return true;
 }
 
 CacheWriterStatistics CacheWriter::GetStatistics() const {
@@ -110,7 +114,11 @@ bool CacheWriter::HasCapacity(uint64_t byte_count, uint64_t reserve_bytes) const
 void CacheWriter::QueueWrite(Write write, bool is_urgent) {
   const uint64_t max_bytes = GetShareBytes(kWriteBacklogMemory);
   if (queued_bytes_ == 0) progress_time_ = GetMonotonicTime();
-  for (const ObjectRef& entry : write.entries) queued_entries_.insert(entry.hash);
+  for (const ObjectRef& entry : write.entries) {
+    EntryState& state =
+        queued_entries_.try_emplace(entry.hash, EntryState::kOptional).first->second;
+    if (!write.is_optional) state = EntryState::kRequired;
+  }
   queued_bytes_ += write.bytes.view.size();
   batch_.push_back(std::move(write));
   is_batch_due_ |= is_urgent || queued_bytes_ >= std::min(kBatchBytes, max_bytes / 4);
@@ -167,14 +175,19 @@ CacheWriteMode CacheWriter::ChooseWriteMode(uint64_t batch_bytes) {
 uint64_t CacheWriter::WriteBatch(std::span<const Write> batch) {
   std::vector<CacheEntry> entries;
   uint64_t batch_bytes = 0;
+  MutexLock lock(mutex_);
   for (const Write& write : batch) {
     std::string_view bytes = write.bytes.view;
     batch_bytes += bytes.size();
     for (const ObjectRef& entry : write.entries) {
-      entries.push_back({entry.hash, bytes.substr(0, entry.size), write.is_optional});
+      EntryState& state = queued_entries_[entry.hash];
+      const bool is_optional = write.is_optional && state != EntryState::kRequired;
+      state = is_optional ? EntryState::kBeingWrittenAsOptional : EntryState::kRequired;
+      entries.push_back({entry.hash, bytes.substr(0, entry.size), is_optional});
       bytes.remove_prefix(entry.size);
     }
   }
+  lock.unlock();
   if (const Status status = disk_.PutAll(entries, ChooseWriteMode(batch_bytes)); !status.ok()) {
     errors_.AddWarning(fmt::format("cannot write to the disk cache: {}", status));
   }

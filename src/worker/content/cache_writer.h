@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <condition_variable>
 #include <deque>
@@ -48,7 +48,8 @@ class CacheWriter {
   bool TryQueueRequiredBlocks(std::span<const StoredBlock> blocks);
   // Waits briefly for the writes that are queued now, and makes the last writes durable. Blocks.
   Status SyncWrites();
-  bool IsQueued(const Hash& entry) const;
+  // Returns true if `entry` is queued. Its write is then not optional.
+  bool RequireIfQueued(const Hash& entry);
   CacheWriterStatistics GetStatistics() const;
   // A job waits for a block of `byte_count` bytes from the disk cache.
   void RecordDemandRead(uint64_t byte_count);
@@ -58,6 +59,7 @@ class CacheWriter {
   }
 
  private:
+  enum class EntryState { kOptional, kRequired, kBeingWrittenAsOptional };
   struct Write {
     std::vector<ObjectRef> entries;
     SharedBytes bytes;
@@ -86,7 +88,7 @@ class CacheWriter {
   std::condition_variable batch_changed_;
   std::deque<Write> batch_ ABSL_GUARDED_BY(mutex_);
   uint64_t queued_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Includes the batch that is being written.
-  absl::flat_hash_set<Hash> queued_entries_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<Hash, EntryState> queued_entries_ ABSL_GUARDED_BY(mutex_);
   uint64_t finished_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t abandoned_write_count_ ABSL_GUARDED_BY(mutex_) = 0;
   MonotonicTime progress_time_ ABSL_GUARDED_BY(mutex_);  // When a batch ended or the queue filled.

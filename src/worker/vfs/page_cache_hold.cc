@@ -23,9 +23,10 @@ std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count)
   for (const CachedFile& file : files) {
     const std::optional<Node> node = table.GetNodeByKey(file.key);
     if (!node) continue;
-    held_files.push_back({file.key, file.revision_id == 0 ? node->path
-                                          : fmt::format("{}/{}/{}", kRevisionsDirectoryPath,
-                                                        node->revision.number, node->path)});
+    held_files.push_back({file.key, file.revision_id == 0
+                                        ? node->path
+                                        : fmt::format("{}/{}/{}", kRevisionsDirectoryPath,
+                                                      node->revision.number, node->path)});
   }
   return held_files;
 }
@@ -41,7 +42,8 @@ Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<Held
 }
 
 Status RunWithChildProcess(std::vector<int> descriptors, std::atomic<pid_t>& holder_pid,
-                           absl::FunctionRef<void()> prepare, absl::FunctionRef<Status()> function) {
+                           absl::FunctionRef<void()> prepare,
+                           absl::FunctionRef<Status()> function) {
   const auto run_child = [&] {
     prepare();
     return raise(SIGSTOP);

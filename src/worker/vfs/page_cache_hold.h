@@ -27,7 +27,8 @@ Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<Held
                         std::atomic<pid_t>& holder_pid, absl::FunctionRef<Status()> function);
 
 // Runs `prepare` in such a child process, which keeps `descriptors` open, and then calls `function`
-// while the child exists. `prepare` may make only async-signal-safe calls, and has kHoldOpenTimeout.
+// while the child exists. `prepare` may make only async-signal-safe calls, and has
+// kHoldOpenTimeout.
 Status RunWithChildProcess(std::vector<int> descriptors, std::atomic<pid_t>& holder_pid,
                            absl::FunctionRef<void()> prepare, absl::FunctionRef<Status()> function);
 

@@ -39,8 +39,9 @@ void UsedFileRenewer::EndRound() {
   const uint64_t max_bytes =
       kMaxRenewedBytesPerNewByte * (written_bytes - round_start_bytes_.exchange(written_bytes));
   // A watch that has fired no longer exists. Unlike its event, that survives a full queue.
-  std::erase_if(watches_,
-                [&](const Watch& watch) { return inotify_rm_watch(watcher_.get(), watch.id) == 0; });
+  std::erase_if(watches_, [&](const Watch& watch) {
+    return inotify_rm_watch(watcher_.get(), watch.id) == 0;
+  });
   watcher_ = {};
   uint64_t byte_count = 0;
   for (const Watch& watch : std::exchange(watches_, {})) {
@@ -51,7 +52,9 @@ void UsedFileRenewer::EndRound() {
 
 Status UsedFileRenewer::BeginRound(const FileDescriptor& mount_root, std::vector<HeldFile> files,
                                    std::atomic<pid_t>& holder_pid) {
-  static Counter& watch_count = GetCounter("zenith_mount_renewal_watches_total", "Watches whose file's next use renews its cached blocks.");
+  static Counter& watch_count =
+      GetCounter("zenith_mount_renewal_watches_total",
+                 "Watches whose file's next use renews its cached blocks.");
   files.resize(std::min(files.size(), ReadWatchLimit() / 4));
   if (files.empty()) return OkStatus();
   watcher_ = FileDescriptor(inotify_init1(IN_CLOEXEC));
@@ -81,8 +84,9 @@ uint64_t UsedFileRenewer::RenewFile(const NodeKey& key, uint64_t max_bytes) cons
   const std::optional<Node> node = context_.table().GetNodeByKey(key);
   if (!node) return 0;
   const TreeReader& reader = context_.client().GetLocalReader();
-  const EntryPtr file =
-      context_.GetTreeView(reader, node->revision, node->is_live()).FindEntry(node->path).value_or(nullptr);
+  const EntryPtr file = context_.GetTreeView(reader, node->revision, node->is_live())
+                            .FindEntry(node->path)
+                            .value_or(nullptr);
   if (file == nullptr) return 0;
   const auto extents = reader.GetExtents(*file, 0, file->size);
   if (!extents.ok()) return 0;
