@@ -69,3 +69,6 @@ A round is an eighth of the capacity in new blocks. No event is read: `inotify_r
 nothing. A used file's blocks are copied once they are in the older half of the log, with at most two copied bytes per new byte. Watches keep
 their inodes, so they are removed before the kernel is made to drop inodes. Files that the daemon's user cannot read get no watch, and a library that
 is only mapped by an old process gives no event. The catalogs of a renewed file are retained only while they are decoded in memory.
+
+The renewal alone did not keep those libraries readable in an outage. Reading the other cached files, oldest first, gave each its second chance, and
+the copies rotated the whole log although nothing new arrived. Reads may now copy a quarter of the capacity, plus four times the new bytes.

@@ -24,6 +24,9 @@ constexpr uint64_t kMaxSpaceCheckIntervalBytes = 64 << 20;
 // An entry that was unused for this long may have left the page cache, where sendfile would stall
 // an event loop, and may have decayed on disk. It has to be read and verified again.
 constexpr uint32_t kVerifiedIdleSeconds = 600;
+// Copying a used entry evicts others, so reads alone may copy only a quarter of the capacity. New
+// entries renew that allowance.
+constexpr uint64_t kCopiedBytesPerNewByte = 4;
 
 struct IndexEntry {
   uint32_t segment_number = 0;
@@ -91,6 +94,7 @@ class SegmentedCache final : public DiskCache {
       const std::optional<Location> existing = Find(key);
       if (!existing && entry.is_optional && !AdmitEntry(key, entry.bytes.size())) continue;
       if ((existing && IsReadyToSend(*existing)) || !new_keys.insert(key).second) continue;
+      CountWrite(entry.bytes.size(), /*is_copy=*/existing.has_value());
       if (append.size + entry.bytes.size() > max_write_bytes ||
           append.records.size() > options_.max_entries / 16) {
         status.Update(Store(std::exchange(append, {.is_direct = is_direct})));
@@ -237,6 +241,13 @@ class SegmentedCache final : public DiskCache {
     return statistics_.used_bytes > statistics_.capacity_bytes / 8 * 7;
   }
 
+  void CountWrite(uint64_t byte_count, bool is_copy) {
+    const MutexLock lock(index_mutex_);
+    copied_bytes_ =
+        is_copy ? copied_bytes_ + byte_count
+                : copied_bytes_ - std::min(copied_bytes_, kCopiedBytesPerNewByte * byte_count);
+  }
+
   bool AdmitEntry(const CacheKey& key, uint64_t byte_count) {
     const MutexLock lock(index_mutex_);
     return !IsNearlyFull() ||
@@ -284,9 +295,10 @@ class SegmentedCache final : public DiskCache {
         entry.verified_until_seconds > now ? now + kVerifiedIdleSeconds : 0;
     const SegmentSlot& slot = segments_.at(entry.segment_number);
     const uint64_t newer_bytes = log_size_ - (slot.log_position + entry.offset + entry.size);
-    return Location{slot.segment, entry,
-                    newer_bytes > statistics_.capacity_bytes / 8 * 6 && IsNearlyFull(),
-                    newer_bytes > statistics_.capacity_bytes / 2};
+    const uint64_t quarter_bytes = statistics_.capacity_bytes / 4;
+    const bool is_near_eviction =
+        newer_bytes > 3 * quarter_bytes && IsNearlyFull() && copied_bytes_ < quarter_bytes;
+    return Location{slot.segment, entry, is_near_eviction, newer_bytes > 2 * quarter_bytes};
   }
 
   void RecordVerification(const CacheKey& key, const IndexEntry& checked, bool is_intact) {
@@ -471,6 +483,7 @@ class SegmentedCache final : public DiskCache {
   std::map<uint32_t, SegmentSlot> segments_;
   uint64_t log_size_ ABSL_GUARDED_BY(index_mutex_) = 0;
   DiskCacheStatistics statistics_ ABSL_GUARDED_BY(index_mutex_);
+  uint64_t copied_bytes_ ABSL_GUARDED_BY(index_mutex_) = 0;  // See kCopiedBytesPerNewByte.
   RefetchFilter refetch_filter_ ABSL_GUARDED_BY(index_mutex_);
 };
 

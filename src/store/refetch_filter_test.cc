@@ -40,6 +40,18 @@ TEST_F(RefetchFilterTest, LoopOfThreeCapacitiesHitsInEveryLaterPass) {
     EXPECT_GT(ReadEntries(0, 3 * kCapacityCount), kCapacityCount / 2) << pass;
 }
 
+TEST_F(RefetchFilterTest, ReadsAloneEvictNoRecentEntry) {
+  ReadEntries(0, 2 * kCapacityCount);
+  const auto get_entry = [&](uint64_t number) {
+    return cache_->Get(ComputeHash(fmt::format("{:{}}", number, kEntryBytes)));
+  };
+  const uint64_t unread_number = kCapacityCount * 7 / 4;
+  for (uint64_t number = kCapacityCount; number < 2 * kCapacityCount; ++number) {
+    if (number != unread_number) get_entry(number);
+  }
+  EXPECT_TRUE(get_entry(unread_number));
+}
+
 TEST_F(RefetchFilterTest, SmallEvictedSetIsStoredAgainAtOnce) {
   ReadEntries(0, 2 * kCapacityCount);
   EXPECT_EQ(ReadEntries(0, kCapacityCount / 5), 0);

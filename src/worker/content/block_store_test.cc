@@ -35,6 +35,7 @@ class HungDiskCache final : public DiskCache {
     is_resumed_.wait();
     return disk_.ReadRange(hash, offset, size);
   }
+  uint64_t Renew(const Hash& hash) override { return disk_.Renew(hash); }
   bool Contains(const Hash& hash) const override { return disk_.Contains(hash); }
   std::optional<CacheExtent> FindVerified(const Hash& /*hash*/) override { return std::nullopt; }
   DiskCacheStatistics GetStatistics() const override { return disk_.GetStatistics(); }

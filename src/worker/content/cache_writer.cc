@@ -24,8 +24,7 @@ constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
 constexpr std::chrono::seconds kStallTimeout{5};
 // Delays an adoption, which the freshness bound includes.
 constexpr std::chrono::seconds kMaxSyncWaitTime{1};
-// RetainCatalogs runs this often per turnover of the disk cache, because a use renews an entry only
-// during the last eighth of the entry's lifetime.
+// RetainCatalogs runs this often per turnover of the disk cache.
 constexpr uint64_t kRetentionsPerCacheTurnover = 32;
 
 }  // namespace
@@ -199,11 +198,11 @@ void CacheWriter::RetainCatalogs(uint64_t written_bytes) {
   bytes_since_retention_ += written_bytes;
   if (bytes_since_retention_ <= capacity_bytes / kRetentionsPerCacheTurnover) return;
   bytes_since_retention_ = 0;
-  // The disk cache does not see the uses of a decoded catalog. An empty read counts as one.
+  // The disk cache does not see the uses of a decoded catalog.
   uint64_t retained_bytes = 0;
   for (const ObjectRef& catalog : decoded_catalogs_.ListKeys()) {
     if ((retained_bytes += catalog.size) > capacity_bytes / 8) return;
-    disk_.ReadRange(catalog.hash, 0, 0);
+    disk_.Renew(catalog.hash);
   }
 }
 
