@@ -9,7 +9,8 @@ namespace zenith {
 
 Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& trusted_root) {
   command
-      .AddCustomOption("URL", "URL[,URL...]", "Base URLs of the repository's replicas",
+      .AddCustomOption("URL", "URL[,URL...]",
+                       "Base URLs of the repository's replicas, or file:///DIRECTORY of an export",
                        [&options](const std::string& urls) {
                          options.replica_urls.push_back(urls);
                          return OkStatus();
@@ -37,6 +38,16 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
                             return OkStatus();
                           });
   return trust;
+}
+
+void AddVariantOptions(Command& command, VariantLinks& variants) {
+  command.AddFlag("--variant-symlinks", variants.is_enabled,
+                  "Expand $(NAME) and $(NAME:-DEFAULT) in symlink targets");
+  command
+      .AddCustomOption("--variant", "NAME=VALUE",
+                       "Set a variable for --variant-symlinks, which it implies",
+                       std::bind_front(&VariantLinks::SetVariable, &variants))
+      .is_repeatable = true;
 }
 
 Option& AddClientOptions(Command& command, ClientOptions& options, bool needs_cache) {

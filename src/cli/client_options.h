@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "worker/client_options.h"
+#include "worker/inode/variant_links.h"
 
 namespace zenith {
 
@@ -13,5 +14,8 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
 // Adds the source options, and --cache (made absolute), --cache-size and --no-prefetch. Returns
 // --trust.
 Option& AddClientOptions(Command& command, ClientOptions& options, bool needs_cache = true);
+
+// Adds --variant-symlinks and --variant.
+void AddVariantOptions(Command& command, VariantLinks& variants);
 
 }  // namespace zenith

@@ -1,6 +1,7 @@
 #include <memory>
 
 #include "cli/mount_options.h"
+#include "fetch/export_fetcher.h"
 #include "worker/job/node_mounts.h"
 
 namespace zenith {
@@ -8,8 +9,9 @@ namespace {
 
 Status ValidateMountOptions(const MountOptions& options) {
   if (!ParseDevicePath(options.launch.mount_point)) {
-    return options.client.cache_directory.empty() ? InvalidArgumentError("--cache is required")
-                                                  : OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const auto store, FindStoreDirectory(options.client.fetch));
+    if (store || !options.client.cache_directory.empty()) return OkStatus();
+    return InvalidArgumentError("--cache is required");
   }
   for (const char* name :
        {"--no-live-tree", "--switch", "--allow-other", "--noexec", "--nosymfollow", "--context"}) {

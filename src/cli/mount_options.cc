@@ -1,8 +1,11 @@
 #include "cli/mount_options.h"
 
+#include <filesystem>
+
 #include "catalog/revision_index.h"
 #include "cli/client_options.h"
 #include "cli/config_file.h"
+#include "fetch/export_fetcher.h"
 #include "worker/daemon/default_cache.h"
 #include "worker/daemon/reload_check.h"
 
@@ -31,6 +34,19 @@ void UseInheritedInputs(Option& trust_option, PublicKey& trusted_root) {
   };
 }
 
+// Each store has its own, because the record of one's revision would make another look outdated.
+StatusOr<std::string> SelectDefaultCache(const PublicKey& trusted_root,
+                                         const std::optional<std::string>& store) {
+  if (const std::optional<Handover> handover = ReadHandover())
+    return handover->inputs.cache_directory;
+  std::string key = trusted_root.ToHex();
+  if (store) {
+    ZENITH_ASSIGN_OR_RETURN(const ExportIndex index, LoadExportIndex(*store));
+    key += index.store_id.ToHex() + *store;
+  }
+  return PrepareDefaultCache(key);
+}
+
 }  // namespace
 
 void MountOptionParser::AddOptions(Command& command) {
@@ -46,14 +62,7 @@ void MountOptionParser::AddOptions(Command& command) {
                             options_.client.tag = name;
                             return ValidateTagName(name);
                           });
-  VariantLinks& variants = options_.server.variants;
-  command.AddFlag("--variant-symlinks", variants.is_enabled,
-                  "Expand $(NAME) and $(NAME:-DEFAULT) in symlink targets");
-  command
-      .AddCustomOption("--variant", "NAME=VALUE",
-                       "Set a variable for --variant-symlinks, which it implies",
-                       std::bind_front(&VariantLinks::SetVariable, &variants))
-      .is_repeatable = true;
+  AddVariantOptions(command, options_.server.variants);
   for (size_t index = 0; index < kMountFlags.size(); ++index) {
     command.AddFlag(fmt::format("--{}", kMountFlags[index].name), flag_states_[index],
                     "As in mount(8)");
@@ -76,9 +85,19 @@ void MountOptionParser::AddOptions(Command& command) {
 StatusOr<MountOptions> MountOptionParser::TakeOptions() {
   ClientOptions& client = options_.client;
   LaunchOptions& launch = options_.launch;
+  ZENITH_ASSIGN_OR_RETURN(std::optional<std::string> store, FindStoreDirectory(client.fetch));
+  if (store) {
+    // The broker follows only the symlinks of root and of the mounting user.
+    std::error_code error;
+    store = (std::filesystem::weakly_canonical(*store, error) / "").parent_path();
+    if (error) return ErrnoError(error.value(), Quote(client.fetch.replica_urls.front()));
+    launch.store_directory = *store;
+    client.fetch.replica_urls = {MakeStoreUrl(*store)};
+  }
   if (client.cache_directory.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(client.cache_directory, PrepareDefaultCache(client.trusted_root));
-    options_.has_revision_floor = !launch.serves_one_job;
+    ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(client.trusted_root, store));
+    client.caches_objects = !store;
+    options_.has_revision_floor = !launch.serves_one_job && !store;
   }
   launch.settings = DescribeSettings(options_.arguments, client);
   launch.inputs = DescribeInputs(client);

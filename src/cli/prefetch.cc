@@ -7,6 +7,7 @@
 #include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
+#include "fetch/export_fetcher.h"
 #include "fetch/latest_manifest.h"
 #include "worker/job/cache_capacity.h"
 #include "worker/job/cache_warmer.h"
@@ -119,7 +120,7 @@ Status Prefetch(const PrefetchOptions& options) {
   if (options.only_proxies && !has_proxies) {
     return FailedPreconditionError("the mount at {} uses no proxy", Quote(located.mount_point));
   }
-  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(located.options.fetch));
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(located.options.fetch));
   ZENITH_ASSIGN_OR_RETURN(const ObjectRef root, FindRoot(*fetcher, located));
   const WarmingTarget target{root, located.path, options.only_profiles};
   CacheWarmer warmer(*fetcher);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "fetch/export_fetcher.h"
 #include "fetch/latest_manifest.h"
 #include "publish/content_streamer.h"
 #include "publish/tuning.h"
@@ -26,7 +27,7 @@ StatusOr<std::unique_ptr<RepositoryBrowser>> RepositoryBrowser::Open(
     FetcherOptions options, const PublicKey& trusted_root) {
   const LatestManifestOptions manifest_options{.bypass_cache = true,
                                                .timeout = options.timeout / 4};
-  ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(options)));
+  ZENITH_ASSIGN_OR_RETURN(auto fetcher, CreateReaderFetcher(std::move(options)));
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest verified,
                           FetchLatestManifest(*fetcher, trusted_root, manifest_options));
   return std::unique_ptr<RepositoryBrowser>(
@@ -54,9 +55,16 @@ StatusOr<EntryPtr> RepositoryBrowser::LoadRevisionRoot(uint64_t revision) const 
   return reader_.LoadRoot(record->root);
 }
 
-StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::string_view path,
-                                                  bool follow_last) const {
+StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& root,
+                                   std::string_view path, bool follow_last,
+                                   std::vector<TreePath>* used_paths) {
   std::vector<EntryPtr> ancestors = {root};
+  const auto record_path = [&](const EntryPtr& link) {
+    if (used_paths == nullptr) return;
+    TreePath& used = used_paths->emplace_back();
+    for (const EntryPtr& ancestor : std::span(ancestors).subspan(1)) used.push_back(ancestor->name);
+    if (link != nullptr) used.push_back(link->name);
+  };
   std::vector<std::string> names;
   PushComponents(path, names);
   int symlink_count = 0;
@@ -73,7 +81,7 @@ StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::str
       ancestors.pop_back();
       continue;
     }
-    ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader_.LookUp(*ancestors.back(), name));
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr child, reader.LookUp(*ancestors.back(), name));
     if (child == nullptr) return NotFoundError("{}: no such file or directory", Quote(path));
     if (!child->is_symlink() || (names.empty() && !follow_last)) {
       ancestors.push_back(std::move(child));
@@ -84,9 +92,11 @@ StatusOr<EntryPtr> RepositoryBrowser::ResolvePath(const EntryPtr& root, std::str
       return NotFoundError("{} passes more than {} symlinks", Quote(path),
                            publish_tuning::kMaxSymlinkCount);
     } else {
+      record_path(child);
       PushComponents(child->symlink_target, names);
     }
   }
+  record_path(nullptr);
   return ancestors.back();
 }
 

@@ -13,6 +13,13 @@
 
 namespace zenith {
 
+// Looks up `path` as a file system would: it follows relative symlinks, the last component only if
+// `follow_last` is set. A symlink that leaves the tree is an error, and so is an absent path.
+// `used_paths`, unless null, receives the path of each followed symlink, and that of the result.
+StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& root,
+                                   std::string_view path, bool follow_last,
+                                   std::vector<TreePath>* used_paths = nullptr);
+
 // Verified access to the retained revisions of a repository, without a mount or a disk cache. It
 // keeps the manifest that was current when it was opened. Thread-safe.
 class RepositoryBrowser {
@@ -30,10 +37,10 @@ class RepositoryBrowser {
   // Returns the root directory, or kNotFound if `revision` is not retained.
   StatusOr<EntryPtr> LoadRevisionRoot(uint64_t revision) const;
 
-  // Looks up `path` as a file system would: it follows relative symlinks, the last component only
-  // if `follow_last` is set. A symlink that leaves the tree is an error, and so is an absent path.
   StatusOr<EntryPtr> ResolvePath(const EntryPtr& root, std::string_view path,
-                                 bool follow_last) const;
+                                 bool follow_last) const {
+    return ResolveTreePath(reader_, root, path, follow_last);
+  }
 
   // Passes the content of the files at `paths` to `write`, in order, up to the first error.
   Status ReadFiles(const EntryPtr& root, std::span<const std::string> paths,

@@ -3,14 +3,17 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "fetch/export_fetcher.h"
 #include "fetch/peer_fetcher.h"
 #include "worker/client_status.h"
 #include "worker/content/catalog_storage.h"
+#include "worker/content/empty_cache.h"
 #include "worker/content/file_reader.h"
 #include "worker/content/memory_budget.h"
 #include "worker/content/worker_cache.h"
 #include "worker/prefetch/prefetch_executor.h"
 #include "worker/prefetch/prefetch_planner.h"
+#include "worker/privilege/broker_client.h"
 #include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
 #include "worker/revision/revision_finder.h"
@@ -147,8 +150,9 @@ class ClientImpl final : public Client {
   void SetPreloadTarget(PreloadTarget* target) override { executor_.SetPreloadTarget(target); }
   void ReportIoError(std::string_view path, const Status& error, uint32_t user_id) override {
     io_errors_.Add();
-    // The refusal of an unidentified caller is no fault of the mount.
-    if (!absl::IsUnauthenticated(error)) read_health_->RecordIoError();
+    // The refusal of an unidentified caller is no fault of the mount, nor is a partial export.
+    if (!absl::IsUnauthenticated(error) && !IsOutsideExportError(error))
+      read_health_->RecordIoError();
     errors_->AddError(fmt::format("I/O error on {}: {}", Quote(path), error), user_id);
   }
   void ReportStall(bool has_failed) override {
@@ -200,7 +204,9 @@ class ClientImpl final : public Client {
        [this] { return tracker_.IsOnline(); },
        [this] { return tracker_.revision_log().ListPurgeManifests(*tracker_.GetManifest()); },
        [this](LoadContext& loads) { return catalogs_.MakeCacheReader(loads); }}};
-  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_, &relocator_};
+  // A store keeps the packs that a purge has withdrawn, and may lack their replacements.
+  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_,
+                         options_.store != nullptr ? nullptr : &relocator_};
   BlockCache block_cache_{[this] {
     const uint64_t catalog_bytes = GetShareBytes(kCatalogMemory);
     return GetShareBytes(kDecodedBlockMemory) + catalog_bytes -
@@ -230,11 +236,19 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   fetcher_options.on_request_error = [log = errors.get()](const Status& error) {
     log->AddWarning(std::string(GetMessage(error)));
   };
-  ZENITH_ASSIGN_OR_RETURN(auto fetcher, Fetcher::Create(std::move(fetcher_options)));
-  ZENITH_ASSIGN_OR_RETURN(auto disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
-                                                     options.allows_direct_cache_writes,
-                                                     /*may_be_read_only=*/options.start_from_record,
-                                                     options.waits_for_cache_lock));
+  ZENITH_ASSIGN_OR_RETURN(auto fetcher, CreateReaderFetcher(std::move(fetcher_options),
+                                                            &options.store, GetStoreFileSystem()));
+  if (options.store != nullptr) {
+    options.follows_published_replicas = options.report_traces = false;
+    if (options.tag.empty()) options.tag = kExportTag;
+  }
+  std::unique_ptr<DiskCache> disk = std::make_unique<EmptyCache>();
+  if (options.caches_objects) {
+    ZENITH_ASSIGN_OR_RETURN(disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
+                                                  options.allows_direct_cache_writes,
+                                                  /*may_be_read_only=*/options.start_from_record,
+                                                  options.waits_for_cache_lock));
+  }
   options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);
   // Null until the client exists. The client stops `fetcher` before it destroys its members.
   const auto opened_client = std::make_shared<std::atomic<const ClientImpl*>>();

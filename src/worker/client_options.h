@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/signing.h"
@@ -12,6 +13,7 @@
 namespace zenith {
 
 class AccessObserver;
+class ExportReader;
 class RevisionFloor;
 class SharedTrustRecord;
 class SignerHistory;
@@ -23,6 +25,7 @@ struct ClientOptions {
   PublicKey trusted_root;
   std::string cache_directory;  // Created if missing.
   uint64_t cache_bytes = 20 * kGiB;
+  bool caches_objects = true;  // Otherwise the directory holds only the records of revisions.
   bool allows_direct_cache_writes = true;  // See CacheWriter.
   bool waits_for_cache_lock = true;        // See OpenWorkerCache.
   std::string tag;                         // The tag for Client::GetTagFollower, or empty.
@@ -43,6 +46,8 @@ struct ClientOptions {
   SharedTrustRecord* shared_record = nullptr;
   // If set, a new client refuses to start below it, and raises it. It must outlive the client.
   RevisionFloor* floor = nullptr;
+  // Client::Open sets it if the source is a store of `zenith export`.
+  std::shared_ptr<const ExportReader> store;
   // If set, it is told of every access. It must outlive the client.
   AccessObserver* recorder = nullptr;
 };

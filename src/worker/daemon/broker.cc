@@ -44,7 +44,7 @@ class Broker {
         device_number_(process.handover().device_number),
         supervisor_(process.supervisor_pid()),
         daemon_(getpid()),
-        files_(options.cache_directory) {}
+        files_(options.cache_directory, options.store_directory) {}
 
   bool can_monitor_daemon() const { return daemon_.is_valid(); }
 

@@ -14,6 +14,7 @@ namespace zenith {
 
 struct BrokerOptions {
   std::string cache_directory;
+  std::string store_directory;  // Empty unless the source is a store of `zenith export`.
   MountArguments arguments;
   std::function<void()> run_maintenance;  // Runs in the broker about once a second.
 };

@@ -7,11 +7,12 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "base/hash.h"
 #include "base/text.h"
 
 namespace zenith {
 
-StatusOr<std::string> PrepareDefaultCache(const PublicKey& trusted_root) {
+StatusOr<std::string> PrepareDefaultCache(const std::string& key) {
   // A batch system sets TMPDIR to local scratch space, while a home directory is often remote.
   const char* variable = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): one thread.
   const char* base = variable != nullptr && variable[0] == '/' ? variable : "/var/tmp";
@@ -31,7 +32,7 @@ StatusOr<std::string> PrepareDefaultCache(const PublicKey& trusted_root) {
         "the default cache {} is not a directory of user {} with mode 0700; give --cache",
         Quote(parent), geteuid());
   }
-  return fmt::format("{}/{}", parent, trusted_root.ToHex().substr(0, 16));
+  return fmt::format("{}/{}", parent, ComputeHash(key).ToHex().substr(0, 16));
 }
 
 }  // namespace zenith

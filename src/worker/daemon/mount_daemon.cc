@@ -115,6 +115,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   LimitMemoryReservations(/*max_arena_count=*/6);
   ZENITH_RETURN_IF_ERROR(StartBroker(
       process, {.cache_directory = options.client.cache_directory,
+                .store_directory = options.launch.store_directory,
                 .arguments = options.arguments,
                 .run_maintenance = std::bind_front(RotateLogFile, options.launch.log_path)}));
   FileDescriptor reattachment_socket = ListenForReattachment(

@@ -42,6 +42,8 @@ Status SuperviseMount(const LaunchOptions& options, const Handover& handover, Sh
 Status PreventSelfAccess(const LaunchOptions& options, const std::string& mount_point) {
   RemoveMountFromEnvironment(mount_point);
   ZENITH_RETURN_IF_ERROR(CheckOutsideMount(options.cache_directory, mount_point));
+  if (!options.store_directory.empty())
+    ZENITH_RETURN_IF_ERROR(CheckOutsideMount(options.store_directory, mount_point));
   return CheckOutsideMount(options.log_path, mount_point);
 }
 

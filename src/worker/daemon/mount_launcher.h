@@ -20,6 +20,7 @@ struct LaunchOptions {
   // Gets the canonical mount point of a new mount, and refuses it with an error.
   std::function<Status(const std::string&)> check_mount_point;
   std::string cache_directory;  // Like `log_path`, it is refused if it is under the mount point.
+  std::string store_directory;  // Likewise. Empty unless the source is a store.
   bool stay_in_foreground = false;
   // The mount lives in the namespace of one job, and ends with it.
   bool serves_one_job = false;

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/process.h"
+#include "fetch/export_fetcher.h"
 #include "fetch/latest_manifest.h"
 #include "fetch/published_replica_store.h"
 #include "worker/content/worker_cache.h"
@@ -97,8 +98,10 @@ Status CheckSources(const ClientOptions& options, const MountInputs& current,
   // The answer of a published replica would not show that a new URL works.
   const bool uses_published_replicas = options.follows_published_replicas && !has_new_urls;
   if (uses_published_replicas) published.Load();
-  ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
-  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options.fetch));
+  ZENITH_ASSIGN_OR_RETURN(const auto store, FindStoreDirectory(options.fetch));
+  // This process has no broker to open a store for it.
+  if (!store) ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(options.fetch));
   fetcher->sources().SetPublishedReplicas(published.replicas());
   if (uses_published_replicas && !can_serve_offline) {
     if (const auto adopted = state.trust_record.Load(options.trusted_root))

@@ -102,6 +102,11 @@ std::unique_ptr<FileSystem> MakeCacheFileSystem(const std::string& directory) {
   return MakeConfinedFileSystem(directory);
 }
 
+FileSystem& GetStoreFileSystem() {
+  static auto* const brokered = new BrokeredFileSystem;
+  return HasBroker() ? *brokered : GetRealFileSystem();
+}
+
 FileSystem& GetProcFileSystem() {
   static auto* const brokered = new BrokeredFileSystem;
   // Not cached, because a remount can turn hidepid on at any time.

@@ -24,6 +24,9 @@ StatusOr<BrokerReply> CallBroker(BrokerRequest request);
 // process has a broker, only the paths that BrokerFileService allows work.
 std::unique_ptr<FileSystem> MakeCacheFileSystem(const std::string& directory);
 
+// Returns the file system with which to read the mount's store of `zenith export`.
+FileSystem& GetStoreFileSystem();
+
 // Returns the file system with which to read about other processes in /proc. It uses the broker if
 // /proc is mounted with hidepid; see BrokerFileService for the paths that work then.
 FileSystem& GetProcFileSystem();

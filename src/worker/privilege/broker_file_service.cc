@@ -8,6 +8,7 @@
 
 #include "base/confined_file_system.h"
 #include "base/text.h"
+#include "format/export_index.h"
 
 namespace zenith {
 namespace {
@@ -32,6 +33,12 @@ bool IsPublicProcPath(std::string_view path) {
   };
   if (!path.starts_with(kPrefix)) return path == "/proc";
   return std::ranges::all_of(SplitText(path.substr(kPrefix.size()), '/'), is_public);
+}
+
+bool IsStorePath(const std::string& path, const std::string& store) {
+  const std::optional<uint64_t> number = ParseUint64(path.substr(path.rfind('/') + 1));
+  return !store.empty() &&
+         path == (number ? GetSegmentPath(store, *number) : GetExportIndexPath(store));
 }
 
 template <typename Structure>
@@ -72,9 +79,11 @@ StatusOr<BrokerReply> RunOperation(FileSystem& file_system, const BrokerRequest&
 
 }  // namespace
 
-BrokerFileService::BrokerFileService(std::string cache_directory)
+BrokerFileService::BrokerFileService(std::string cache_directory, std::string store_directory)
     : cache_directory_(std::move(cache_directory)),
-      cache_file_system_(MakeConfinedFileSystem(cache_directory_)) {}
+      cache_file_system_(MakeConfinedFileSystem(cache_directory_)),
+      store_directory_(std::move(store_directory)),
+      store_file_system_(MakeConfinedFileSystem(store_directory_)) {}
 
 StatusOr<BrokerReply> BrokerFileService::HandleRequest(const BrokerRequest& request) const {
   if (FileSystem* file_system = SelectFileSystem(request))
@@ -87,6 +96,8 @@ FileSystem* BrokerFileService::SelectFileSystem(const BrokerRequest& request) co
   if (request.text.find('\0') != std::string::npos) return nullptr;
   if ((request.open_flags & ~(kReadFlags | kWriteFlags)) != 0) return nullptr;
   if (IsReadOnly(request) && IsPublicProcPath(request.text)) return &GetRealFileSystem();
+  if (IsReadOnly(request) && IsStorePath(request.text, store_directory_))
+    return store_file_system_.get();
   const std::filesystem::path relative_path =
       std::filesystem::path(request.text).lexically_relative(cache_directory_).lexically_normal();
   if (relative_path.empty()) return nullptr;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "store/export_reader.h"
 #include "worker/revision/index_lookup.h"
 #include "worker/revision/revision_floor.h"
 
@@ -30,9 +31,22 @@ Status TagFollower::Start() {
   return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
 }
 
+uint64_t TagFollower::GetExportedNumber(const Manifest& manifest) const {
+  const auto index = options_.tag == kExportTag ? options_.store->GetIndex() : nullptr;
+  if (index == nullptr) return 0;
+  const auto next = index->revisions.upper_bound(manifest.revision);
+  return next == index->revisions.begin() ? 0 : std::prev(next)->first;
+}
+
 StatusOr<TagFollower::TagState> TagFollower::LookUpState(const TreeReader& reader,
                                                          const Manifest& manifest) const {
   TagState state;
+  if (options_.tag == kExportTag) {
+    const uint64_t number = GetExportedNumber(manifest);
+    if (number == 0) return UnavailableError("the store's index has not been read");
+    ZENITH_ASSIGN_OR_RETURN(state.revision, LookUpRevision(reader, manifest, number));
+    return state;
+  }
   ZENITH_ASSIGN_OR_RETURN(state.revision, LookUpTag(reader, manifest, options_.tag));
   ZENITH_ASSIGN_OR_RETURN(state.highest_number,
                           LookUpHighestTaggedNumber(reader, manifest, options_.tag));
@@ -60,6 +74,7 @@ Status TagFollower::LoadRecord() {
 std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   const MutexLock update_lock(update_mutex_);
   const ManifestPtr manifest = tracker_.GetManifest();
+  const uint64_t export_number = GetExportedNumber(manifest->manifest);
   const TreeReader& reader = catalogs_.blocking_reader();
   StatusOr<TagState> tagged = LookUpState(reader, manifest->manifest);
   MutexLock lock(mutex_);
@@ -81,6 +96,7 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   }
   const MutexLock result_lock(mutex_);
   updated_manifest_ = IsConclusive(tagged.status()) ? manifest : nullptr;
+  updated_export_number_ = export_number;
   // An outage does not undo the withdrawal of a revision.
   const bool is_withdrawn =
       tag_state_ && tag_state_->ok() && (*tag_state_)->revision.number < recorded_number_;
@@ -170,7 +186,8 @@ Revision TagFollower::GetRevision() const {
 bool TagFollower::NeedsUpdate() const {
   const ManifestPtr manifest = tracker_.GetManifest();
   const MutexLock lock(mutex_);
-  return manifest != updated_manifest_;
+  return manifest != updated_manifest_ ||
+         GetExportedNumber(manifest->manifest) != updated_export_number_;
 }
 
 Status TagFollower::CheckTag(uint64_t live_number) const {

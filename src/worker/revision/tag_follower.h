@@ -9,6 +9,10 @@
 
 namespace zenith {
 
+// A store may hold only older revisions than that of its manifest. So a mount of a store without
+// --tag follows this tag, which names the highest exported revision. No real tag has a slash.
+inline constexpr std::string_view kExportTag = "export/highest";
+
 // The followed revision is the highest that the tag has named in an Update that may advance. It is
 // durable before anybody sees it, so it does not decrease if the tag is moved back or deleted, also
 // across restarts. The record is a directory in the cache with the manifest of that Update, whose
@@ -59,6 +63,8 @@ class TagFollower {
     uint64_t highest_number = 0;  // That the tag has named, according to the same index.
   };
 
+  // Returns the number that kExportTag names under `manifest`, or 0 for any other tag.
+  uint64_t GetExportedNumber(const Manifest& manifest) const;
   StatusOr<TagState> LookUpState(const TreeReader& reader, const Manifest& manifest) const;
   Status LoadRecord();
   Status SaveRecord(const VerifiedManifest& manifest, uint64_t number) const;
@@ -85,6 +91,7 @@ class TagFollower {
   // The result of the last Update, and its manifest if it needs no retry.
   std::optional<StatusOr<TagState>> tag_state_ ABSL_GUARDED_BY(mutex_);
   ManifestPtr updated_manifest_ ABSL_GUARDED_BY(mutex_);
+  uint64_t updated_export_number_ ABSL_GUARDED_BY(mutex_) = 0;
   RecordWriter record_writer_;
 };
 

@@ -1,0 +1,31 @@
+# Exports for machines without a network or without FUSE
+
+## Problem
+
+A model that tried 0.4.0 as an HPC site's operator could only copy a prefetched cache into each node's memory (123 MB for one environment),
+run a web server per node over a full replica (14 TB), or run `mksquashfs` on a mount again for each change (6.6 s for 351 MiB).
+
+## Decision
+
+A store is another `Fetcher`, so the mount verifies, prefetches and pins as it does online. Trees and images are written from a temporary
+store by the reader of `zenith cat`. None of the rejected options below was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Layout | Segments of 1 GiB and one index | A partial copy of `objects/` costs each node one open per catalog and pack at the metadata server, and a web server would make it a replica that lacks objects. |
+| Unit | Whole packs | Single blocks would be smaller, and make the export's boundary exact. But replicas deliver whole packs, so a later release would fetch the same packs again. |
+| Which revision does a mount show? | The highest exported one, through the code that follows a tag | The manifest's own revision is absent after `--tag`. That of the latest export could go back. |
+| What does a later export cover? | All earlier paths and tags too | Otherwise exporting one release would give `EIO` to new jobs on every other release that has changed. |
+| Relocation after a purge | Off for a store | The purge list names packs that the store may lack, while it still has the old ones. |
+| Resuming | Scanning the record headers of unindexed segments | A journal of its own would be a second format. |
+| Trees | Fetch packs, then write files | Streaming would fetch a start pack again for each window of files that uses it. |
+| SquashFS | A tar stream into `mksquashfs` | libsquashfs would be linked into every worker's program. A temporary tree loses the owners, and needs an inode per file. |
+
+## What failed
+
+- The first stream was in the pax format. The comparison with a mount showed that `mksquashfs` 4.5.1 drops the leading slash of a long
+  symlink target in a pax header. It reads GNU headers correctly. In that mode it also ignores `-root-time` and `-root-uid`.
+- Root's mount daemon, which runs as `zenith-mount`, could not open a store below a private directory. The broker now opens the index and the
+  segments for it, and nothing else there.
+
+A read outside the export does not make the mount unhealthy, because any user could then drain a node.

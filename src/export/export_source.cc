@@ -1,0 +1,113 @@
+#include "export/export_source.h"
+
+#include <atomic>
+
+#include "base/thread_pool.h"
+#include "fetch/latest_manifest.h"
+#include "publish/repository_browser.h"
+#include "replica/synchronizer.h"
+
+namespace zenith {
+
+ExportSource::ExportSource(const ExportOptions& options)
+    : options_(options), walker_(kDefaultParallelRequestCount) {}
+
+StatusOr<std::unique_ptr<ExportSource>> ExportSource::Open(const ExportOptions& options) {
+  std::unique_ptr<ExportSource> source(new ExportSource(options));
+  ZENITH_ASSIGN_OR_RETURN(source->fetcher_,
+                          CreateReaderFetcher(options.fetch, &source->source_store_));
+  ZENITH_ASSIGN_OR_RETURN(
+      source->manifest_,
+      FetchLatestManifest(*source->fetcher_, options.trusted_root,
+                          {.bypass_cache = true, .timeout = options.fetch.timeout}));
+  return source;
+}
+
+TreeReader ExportSource::MakeReader() {
+  return TreeReader(std::bind_front(&ExportSource::LoadObject, this));
+}
+
+void ExportSource::SetStore(StoreWriter* store) {
+  store_ = store;
+  reader_ = MakeReader();  // The store must also get what the old one has cached.
+}
+
+StatusOr<std::string> ExportSource::LoadObject(const ObjectRef& object) {
+  if (store_ != nullptr) {
+    if (std::optional<std::string> bytes = store_->Find(object)) return *std::move(bytes);
+  }
+  StatusOr<std::string> bytes = fetcher_->GetObject(object);
+  if (!bytes.ok()) return UnavailableError("{}", bytes.status());
+  if (store_ != nullptr) ZENITH_RETURN_IF_ERROR(store_->Add(object, *bytes));
+  return bytes;
+}
+
+StatusOr<RevisionRecord> ExportSource::FindRevision(const std::optional<std::string>& name) const {
+  const Manifest& manifest = manifest_.manifest;
+  uint64_t number =
+      is_store() ? source_store_->GetIndex()->revisions.rbegin()->first : manifest.revision;
+  if (name) {
+    ZENITH_ASSIGN_OR_RETURN(number, ResolveRevisionName(reader_, manifest.revision_index, *name));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader_, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(std::optional<RevisionRecord> record, index.FindRevision(number));
+  if (record) return *std::move(record);
+  return NotFoundError("revision {} does not exist or has expired; the current one is {}", number,
+                       manifest.revision);
+}
+
+StatusOr<std::vector<TreePath>> ExportSource::ResolvePaths(
+    const EntryPtr& root, std::span<const std::string> paths,
+    const std::set<std::string>& optional_paths) const {
+  std::vector<TreePath> resolved;
+  for (const std::string& path : paths)
+    ZENITH_RETURN_IF_ERROR(ResolveTreePath(reader_, root, path, true, &resolved).status());
+  for (const std::string& path : optional_paths) {
+    const Status status = ResolveTreePath(reader_, root, path, true, &resolved).status();
+    if (!absl::IsNotFound(status)) ZENITH_RETURN_IF_ERROR(status);
+  }
+  return SelectOutermostPaths(std::move(resolved));
+}
+
+StatusOr<std::vector<ObjectRef>> ExportSource::LoadMetadata(std::span<const Reference> references) {
+  Mutex mutex;
+  std::vector<ObjectRef> packs;
+  std::atomic<uint64_t> loaded_bytes = 0;
+  ZENITH_RETURN_IF_ERROR(
+      walker_.Walk(references, [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
+        if (reference.kind == ObjectKind::kPack) {
+          const MutexLock lock(mutex);
+          packs.push_back(reference.object);
+          return std::vector<Reference>();
+        }
+        ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadObject(reference.object));
+        options_.on_progress("catalogs", loaded_bytes += bytes.size(), 0);
+        return ListReferences(reference.kind, bytes);
+      }));
+  return packs;
+}
+
+StatusOr<std::vector<ObjectRef>> ExportSource::LoadMetadata(const EntryPtr& root,
+                                                            std::span<const TreePath> paths) {
+  std::vector<Reference> references;
+  for (const TreePath& path : paths) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LookUpPath(root, path));
+    std::ranges::copy(ListReferences(*Listing::FromEntries({*entry})),
+                      std::back_inserter(references));
+  }
+  return LoadMetadata(references);
+}
+
+Status ExportSource::LoadPacks(std::span<const ObjectRef> packs) {
+  uint64_t total_bytes = 0;
+  for (const ObjectRef& pack : packs) total_bytes += pack.size;
+  std::atomic<uint64_t> loaded_bytes = 0;
+  return RunInParallel(packs.size(), kDefaultParallelRequestCount, [&](size_t index) -> Status {
+    ZENITH_RETURN_IF_ERROR(LoadObject(packs[index]).status());
+    options_.on_progress("packs", loaded_bytes += packs[index].size, total_bytes);
+    return OkStatus();
+  });
+}
+
+}  // namespace zenith

@@ -1,0 +1,71 @@
+#include "export/file_selection.h"
+
+#include <set>
+
+#include "base/first_error.h"
+#include "base/thread_pool.h"
+
+namespace zenith {
+namespace {
+
+constexpr size_t kMaxBatchFileCount = 2048;
+constexpr uint64_t kMaxBatchBytes = 128 * kMiB;
+
+Status VisitSubtree(const TreeReader& reader, const std::string& path, const Entry& entry,
+                    const FileSelection::EntryVisitor& visit) {
+  ZENITH_RETURN_IF_ERROR(visit(path, entry));
+  if (!entry.is_directory()) return OkStatus();
+  Status status;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(entry, 0, [&](const Entry& child) {
+    status =
+        VisitSubtree(reader, path.empty() ? child.name : path + "/" + child.name, child, visit);
+    return status.ok();
+  }));
+  return status;
+}
+
+}  // namespace
+
+Status FileSelection::VisitEntries(const EntryVisitor& visit) const {
+  std::set<std::string> ancestors;
+  for (const TreePath& path : paths_) {
+    for (size_t depth = 0; depth <= path.size(); ++depth) {
+      const auto prefix = std::span(path).first(depth);
+      const std::string text = FormatTreePath(prefix).substr(1);
+      if (!ancestors.insert(text).second) continue;
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LookUpPath(root_, prefix));
+      ZENITH_RETURN_IF_ERROR(depth < path.size() ? visit(text, *entry)
+                                                 : VisitSubtree(reader_, text, *entry, visit));
+    }
+  }
+  return OkStatus();
+}
+
+Status FileSelection::VisitFiles(int thread_count, const BatchVisitor& visit) const {
+  FirstError error;
+  ThreadPool pool("export", thread_count, /*max_queued_tasks=*/thread_count);
+  std::vector<StreamedFile> batch;
+  uint64_t batch_bytes = 0;
+  uint64_t file_count = 0;
+  const auto submit_batch = [&] {
+    const uint64_t first_index = file_count - batch.size();
+    pool.Submit([&, first_index, files = std::exchange(batch, {})]() mutable {
+      if (error.GetStatus().ok()) error.Update(visit(first_index, std::move(files)));
+    });
+    batch_bytes = 0;
+    return error.GetStatus();
+  };
+  error.Update(VisitEntries([&](const std::string& path, const Entry& entry) {
+    if (!entry.is_file()) return OkStatus();
+    batch.push_back({path, entry});
+    ++file_count;
+    batch_bytes += entry.size;
+    const bool is_full = batch.size() == kMaxBatchFileCount || batch_bytes >= kMaxBatchBytes;
+    return is_full ? submit_batch() : OkStatus();
+  }));
+  submit_batch().IgnoreError();
+  pool.WaitUntilIdle();
+  return error.GetStatus();
+}
+
+}  // namespace zenith

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "catalog/tree_reader.h"
+#include "publish/content_streamer.h"
+
+namespace zenith {
+
+// The entries that a tree or an image gets: those at or below some paths, and their ancestors.
+class FileSelection {
+ public:
+  using EntryVisitor = std::function<Status(const std::string& path, const Entry& entry)>;
+  // `first_index` counts the files of the earlier batches.
+  using BatchVisitor = std::function<Status(uint64_t first_index, std::vector<StreamedFile> files)>;
+
+  // `paths` are sorted, and exist, and none lies below another. `reader` must outlive the object.
+  FileSelection(const TreeReader& reader, EntryPtr root, std::vector<TreePath> paths)
+      : reader_(reader), root_(std::move(root)), paths_(std::move(paths)) {}
+
+  // Visits each directory before its entries. The paths are relative, and the root's is "".
+  Status VisitEntries(const EntryVisitor& visit) const;
+  // Visits the regular files in the same order, in batches of bounded size, on up to `thread_count`
+  // threads. Stops soon after the first error.
+  Status VisitFiles(int thread_count, const BatchVisitor& visit) const;
+
+ private:
+  const TreeReader& reader_;
+  const EntryPtr root_;
+  const std::vector<TreePath> paths_;
+};
+
+}  // namespace zenith

@@ -1,0 +1,50 @@
+// Where an export puts files: a directory tree, or a SquashFS image.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "format/entry.h"
+
+namespace zenith {
+
+// Paths are relative to the root, which is "". No set-user-ID or set-group-ID bit of a file is
+// kept, as a mount honours none.
+class FileSink {
+ public:
+  // Takes the content of one file, in order.
+  class Writer {
+   public:
+    virtual ~Writer() = default;
+    virtual Status Write(std::string_view bytes) = 0;
+    virtual Status Close() = 0;
+  };
+
+  virtual ~FileSink() = default;
+
+  // How many threads may call OpenFile and TryReuseFile at once.
+  virtual int GetMaxThreadCount() const = 0;
+
+  // Adds a symlink, or a directory before anything in it.
+  virtual Status AddEntry(const std::string& path, const Entry& entry) = 0;
+  // Returns true if it has added the file without needing its content.
+  virtual bool TryReuseFile(const std::string& /*path*/, const Entry& /*file*/) { return false; }
+  // `path` and `file` must outlive the result.
+  virtual StatusOr<std::unique_ptr<Writer>> OpenFile(const std::string& path,
+                                                     const Entry& file) = 0;
+  // Completes the output. The caller makes it durable.
+  virtual Status Finish() = 0;
+};
+
+inline uint32_t GetExportedMode(const Entry& entry) {
+  return entry.is_file() ? entry.mode & 01777 : entry.mode;
+}
+
+// Creates the directory `path`. Unless `link_directory` is empty, a file that is the same there is
+// hard-linked. Only root keeps the owners. The root directory keeps its owner's write permission.
+std::unique_ptr<FileSink> MakeTreeSink(std::string path, std::string link_directory);
+
+// Runs mksquashfs to create the file `path`. Its root directory gets only the mode of `root`.
+StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, const Entry& root);
+
+}  // namespace zenith

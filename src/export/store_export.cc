@@ -1,0 +1,181 @@
+#include "export/store_export.h"
+
+#include <future>
+
+#include "base/thread_pool.h"
+#include "export/export_source.h"
+#include "format/trace.h"
+#include "trace/service/index_page.h"
+
+namespace zenith {
+namespace {
+
+constexpr int kMaxBundleRequestCount = 16;
+
+// A mount of the store must be able to adopt the new manifest after the old one.
+Status CheckSuccession(const ExportSource& source, const ExportIndex& previous,
+                       const std::string& store) {
+  if (previous.revisions.empty()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const Manifest old_manifest, DecodeManifest(previous.manifest));
+  const Manifest& manifest = source.manifest().manifest;
+  if (manifest.repository_name == old_manifest.repository_name &&
+      manifest.revision < old_manifest.revision) {
+    return FailedPreconditionError(
+        "{} has the manifest of revision {}, but the source only that of {}", Quote(store),
+        old_manifest.revision, manifest.revision);
+  }
+  std::vector<Reference> lists = {{ObjectKind::kKeyList, manifest.key_list}};
+  while (!lists.empty() && lists.front().object != old_manifest.key_list) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                            source.fetcher().GetObject(lists.front().object));
+    ZENITH_ASSIGN_OR_RETURN(lists, ListReferences(ObjectKind::kKeyList, bytes));
+  }
+  if (!lists.empty()) return OkStatus();
+  return FailedPreconditionError("{} is a store of another repository, {}", Quote(store),
+                                 Quote(old_manifest.repository_name));
+}
+
+// Loads what a mount needs to adopt the manifest, and to resolve any revision or tag.
+Status LoadRevisionIndex(ExportSource& source) {
+  const Manifest& manifest = source.manifest().manifest;
+  ZENITH_RETURN_IF_ERROR(
+      source.LoadMetadata({{{ObjectKind::kKeyList, manifest.key_list}}}).status());
+  ZENITH_RETURN_IF_ERROR(source.LoadObject(manifest.root).status());
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(source.reader(), manifest.revision_index));
+  ZENITH_RETURN_IF_ERROR(index.ListRevisions().status());
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  for (const auto& [name, number] : tags)
+    ZENITH_RETURN_IF_ERROR(index.GetTagHistory(name).status());
+  return OkStatus();
+}
+
+// So that a job can list them, and look up absent names in them.
+Status LoadAncestorListings(const TreeReader& reader, const EntryPtr& root,
+                            std::span<const TreePath> paths) {
+  std::set<TreePath> ancestors;
+  for (TreePath path : paths) {
+    while (!path.empty()) {
+      path.pop_back();
+      ancestors.insert(path);
+    }
+  }
+  for (const TreePath& path : ancestors) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, reader.LookUpPath(root, path));
+    ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [](const Entry&) { return true; }));
+  }
+  return OkStatus();
+}
+
+// Returns the index of the releases that overlap `paths`, and loads their bundles.
+StatusOr<std::string> LoadTraces(ExportSource& source, const std::vector<TreePath>& paths) {
+  const auto promise = std::make_shared<std::promise<StatusOr<HttpClientResponse>>>();
+  std::future<StatusOr<HttpClientResponse>> future = promise->get_future();
+  source.fetcher().SendRequest(
+      {.url = std::string(kTracesUrlPath), .max_response_bytes = kMaxTraceMessageBytes},
+      [promise](StatusOr<HttpClientResponse> response) {
+        promise->set_value(std::move(response));
+      });
+  ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response, future.get());
+  ZENITH_ASSIGN_OR_RETURN(const IndexPage page, DecodeIndexPage("", response));
+  TraceIndex index;
+  for (const auto& [release, entry] : page.releases) {
+    const auto overlaps = [release =
+                               ParseTreePath(release).value_or(TreePath())](const TreePath& path) {
+      return HasPathPrefix(path, release) || HasPathPrefix(release, path);
+    };
+    if (std::ranges::any_of(paths, overlaps)) index.push_back(entry);
+  }
+  ZENITH_RETURN_IF_ERROR(RunInParallel(index.size(), kMaxBundleRequestCount, [&](size_t position) {
+    return source.LoadObject(index[position].bundle).status();
+  }));
+  return EncodeTraceIndex(index);
+}
+
+// Returns the revisions whose content this export needs, and drops the expired ones from `index`.
+StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source,
+                                                      const RevisionRecord& requested,
+                                                      ExportIndex& index, ExportResult& result) {
+  std::vector<RevisionRecord> records = {requested};
+  for (const std::string& tag : std::set(index.tags)) {
+    const StatusOr<RevisionRecord> record = source.FindRevision(tag);
+    if (absl::IsNotFound(record.status())) {
+      index.tags.erase(tag);
+      result.warnings.push_back(fmt::format("tag {} was removed", Quote(tag)));
+      continue;
+    }
+    ZENITH_ASSIGN_OR_RETURN(records.emplace_back(), record);
+  }
+  for (const auto& [number, root] : std::map(index.revisions)) {
+    const StatusOr<RevisionRecord> record = source.FindRevision(std::to_string(number));
+    if (absl::IsNotFound(record.status())) {
+      index.revisions.erase(number);
+      result.warnings.push_back(
+          fmt::format("revision {} has expired, so new jobs can no longer select it", number));
+      continue;
+    }
+    ZENITH_RETURN_IF_ERROR(record.status());
+    // A purge gives a revision another root. And mounts show the highest, so it needs new paths.
+    if (record->root.hash != root ||
+        (number == index.revisions.rbegin()->first && number > requested.revision))
+      records.push_back(*record);
+  }
+  return records;
+}
+
+uint64_t GetHighestRevision(const ExportIndex& index) {
+  return index.revisions.empty() ? 0 : index.revisions.rbegin()->first;
+}
+
+}  // namespace
+
+StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(const auto source, ExportSource::Open(options));
+  // Bad input must create nothing.
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord requested, source->FindRevision(options.revision));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr requested_root, source->reader().LoadRoot(requested.root));
+  ZENITH_RETURN_IF_ERROR(source->ResolvePaths(requested_root, options.paths).status());
+  ZENITH_ASSIGN_OR_RETURN(const auto store, StoreWriter::Open(options.output_path));
+  const ExportIndex& previous = store->previous_index();
+  ZENITH_RETURN_IF_ERROR(CheckSuccession(*source, previous, options.output_path));
+  source->SetStore(store.get());
+  ZENITH_RETURN_IF_ERROR(LoadRevisionIndex(*source));
+
+  ExportResult result = {.revision = requested.revision};
+  ExportIndex index = options.should_prune ? ExportIndex{previous.store_id} : previous;
+  index.manifest = source->manifest().bytes;
+  index.paths.insert(options.paths.begin(), options.paths.end());
+  if (options.revision && !ParseUint64(*options.revision)) index.tags.insert(*options.revision);
+  ZENITH_ASSIGN_OR_RETURN(const auto records, SelectRevisions(*source, requested, index, result));
+  std::vector<TreePath> all_paths;
+  std::vector<ObjectRef> all_packs;
+  for (const RevisionRecord& record : records) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, source->reader().LoadRoot(record.root));
+    ZENITH_ASSIGN_OR_RETURN(const auto paths, source->ResolvePaths(root, {}, index.paths));
+    ZENITH_RETURN_IF_ERROR(LoadAncestorListings(source->reader(), root, paths));
+    ZENITH_ASSIGN_OR_RETURN(const auto packs, source->LoadMetadata(root, paths));
+    std::ranges::copy(paths, std::back_inserter(all_paths));
+    std::ranges::copy(packs, std::back_inserter(all_packs));
+    index.revisions[record.revision] = record.root.hash;
+  }
+  ZENITH_RETURN_IF_ERROR(source->LoadPacks(all_packs));
+  if (const StatusOr<std::string> traces = LoadTraces(*source, all_paths); traces.ok()) {
+    index.trace_index = *traces;
+  } else if (!absl::IsNotFound(traces.status())) {
+    result.warnings.push_back(fmt::format("no new traces are included: {}", traces.status()));
+  }
+
+  const uint64_t highest_number = GetHighestRevision(index);
+  if (previous.revisions.empty() || highest_number < GetHighestRevision(previous))
+    index.store_id = Hash::FromBytes(GenerateRandomBytes(Hash::kSize));
+  if (highest_number > requested.revision) {
+    result.warnings.push_back(
+        fmt::format("the store also has revision {}, which a job gets unless it selects another",
+                    highest_number));
+  }
+  ZENITH_RETURN_IF_ERROR(store->Commit(std::move(index), options.should_prune));
+  result.fetched_bytes = source->fetcher().GetStatistics().fetched_bytes;
+  return result;
+}
+
+}  // namespace zenith

@@ -1,0 +1,50 @@
+// The file `export` of a store that `zenith export` has written. See docs/format.md.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "format/object_ref.h"
+
+namespace zenith {
+
+inline constexpr uint64_t kMaxExportIndexBytes = kGiB;
+
+// The position of an object's bytes in a segment file.
+struct ExportedObject {
+  ObjectRef object;
+  uint64_t segment_number = 0;
+  uint64_t offset = 0;
+
+  friend bool operator==(const ExportedObject&, const ExportedObject&) = default;
+};
+
+// Nothing but `manifest` is signed, so a reader verifies every object.
+struct ExportIndex {
+  // Returns null if the store lacks `hash`.
+  const ExportedObject* FindObject(const Hash& hash) const;
+  friend bool operator==(const ExportIndex&, const ExportIndex&) = default;
+
+  Hash store_id;  // Random. It stays the same while the highest revision does not decrease.
+  std::string manifest;
+  std::set<std::string> paths;          // As the user gave them.
+  std::set<std::string> tags;           // Later exports follow them.
+  std::map<uint64_t, Hash> revisions;   // The root catalogs of the exported revisions.
+  std::string trace_index;              // Encoded, or empty.
+  uint64_t last_segment_number = 0;     // Later segments are of an unfinished export.
+  std::vector<ExportedObject> objects;  // In ascending order of their hashes.
+};
+
+std::string EncodeExportIndex(const ExportIndex& index);
+// Returns kDataLoss if `bytes` are malformed, and kUnimplemented for a later version.
+StatusOr<ExportIndex> DecodeExportIndex(std::string_view bytes);
+
+inline std::string GetExportIndexPath(const std::string& store) { return store + "/export"; }
+inline std::string GetSegmentDirectory(const std::string& store) { return store + "/segments"; }
+inline std::string GetSegmentPath(const std::string& store, uint64_t segment_number) {
+  return fmt::format("{}/{}", GetSegmentDirectory(store), segment_number);
+}
+
+}  // namespace zenith

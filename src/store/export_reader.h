@@ -1,0 +1,50 @@
+// Reads a store that `zenith export` has written, without a lock or a write.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/file_system.h"
+#include "base/lru_cache.h"
+#include "base/mutex.h"
+#include "format/export_index.h"
+
+namespace zenith {
+
+// Returns kNotFound, with advice, if `store` has no finished export.
+StatusOr<ExportIndex> LoadExportIndex(const std::string& store,
+                                      FileSystem& file_system = GetRealFileSystem());
+
+// Returns true if `error`, with any code and context, is that of a path which was not exported.
+bool IsOutsideExportError(const Status& error);
+
+// Thousands of nodes share the metadata server of a store, so a reader opens each file once.
+// Thread-safe. All methods but GetIndex block.
+class ExportReader {
+ public:
+  // `file_system` must outlive the reader.
+  ExportReader(std::string store, FileSystem& file_system)
+      : store_(std::move(store)), file_system_(file_system) {}
+
+  // Loads the index if another export has replaced it.
+  Status UpdateIndex();
+  // Null until UpdateIndex has succeeded.
+  std::shared_ptr<const ExportIndex> GetIndex() const;
+
+  // Returns `size` unverified bytes at `offset` of `object`, or kNotFound if it was not exported.
+  StatusOr<std::string> ReadRange(const ObjectRef& object, uint64_t offset, uint64_t size);
+
+ private:
+  const std::string store_;
+  FileSystem& file_system_;
+  Mutex update_mutex_;
+  std::string index_version_ ABSL_GUARDED_BY(update_mutex_);
+  Mutex open_mutex_;
+  mutable Mutex mutex_;  // Never held across I/O.
+  std::shared_ptr<const ExportIndex> index_ ABSL_GUARDED_BY(mutex_);
+  // By segment number. The index and the files change together, since a store may be replaced.
+  using FileCache = LruCache<uint64_t, std::shared_ptr<File>>;
+  std::shared_ptr<FileCache> files_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace zenith

@@ -1,0 +1,186 @@
+"""`zenith export --format tree` and `--format squashfs`."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import run_zenith, wait_until, write_tree
+from harness.exports import (
+    MIB,
+    count_stored_bytes,
+    generate_content,
+    make_export_arguments,
+    run_export,
+    run_failing_export,
+    start_stalled_export,
+)
+from harness.fault_relay import FaultRelay
+from harness.trees import describe_tree
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root to keep owners")
+for_each_format = pytest.mark.parametrize("export_format", ["tree", "squashfs"])
+
+
+@pytest.fixture
+def output(cluster, tmp_path):
+    cluster.start_origin()
+    return tmp_path / "output"
+
+
+def unpack_export(export_format, output):
+    if export_format == "tree":
+        return output
+    directory = output.with_name(output.name + ".unpacked")
+    subprocess.run(["unsquashfs", "-quiet", "-no-progress", "-d", directory, output], check=True)
+    return directory
+
+
+def truncate_times(description):
+    """An image has whole seconds, and its root directory has the time of the export."""
+    return {path: (*value[:3], 0 if path == b"." else value[3] // 10**9, *value[4:])
+            for path, value in description.items()}
+
+
+@for_each_format
+@pytest.mark.parametrize("source_kind", ["replica", "store"])
+def test_export_equals_the_mount(cluster, output, tmp_path, export_format, source_kind):
+    files = {f"lib{index % 7}/file{index}": str(index) for index in range(5000)}
+    source = write_tree(tmp_path / "source", files | {
+        "large": generate_content("large", 20 * MIB), "empty": "", "empty directory": None,
+        os.fsdecode(b"\xff \n\xc3\xa9"): "odd name", "n" * 255 + "/" + "m" * 255: "long name",
+        "link": Path("lib1/file1"), "dangling": Path("/" + "t" * 200), "read-only/file": "x",
+        "sparse": generate_content("sparse", 1000)})
+    os.truncate(source / "sparse", 64 * MIB)
+    (source / "large").chmod(0o755)
+    (source / "read-only").chmod(0o555)
+    cluster.publish(source, "app/v1", "--keep-modes")
+    url = None
+    if source_kind == "store":
+        run_export(cluster, "store", tmp_path / "store", "/")
+        url = f"file://{tmp_path}/store"
+    result = run_export(cluster, export_format, f"{output}/", "/", url=url)
+    assert "writing files" in result["errors"]
+    assert not list(tmp_path.glob("*.partial"))
+    directory = unpack_export(export_format, output)
+    assert (directory / ".zenith/revision").read_text() == "1\n"
+    actual = {path: value for path, value in describe_tree(directory).items()
+              if not path.startswith(b"./.zenith")}
+    expected = describe_tree(cluster.start_mount().path)
+    if export_format == "squashfs":
+        actual, expected = truncate_times(actual), truncate_times(expected)
+    assert actual == expected
+    assert (directory / "app/v1/sparse").stat().st_blocks * 512 < 2 * MIB
+
+
+@for_each_format
+def test_export_has_the_selected_paths_and_revision_and_the_links_that_lead_there(
+        cluster, output, export_format):
+    tree = {"v1/file": "one", "v1/native": Path("$(ARCH:-x86_64)"), "v2/file": "two",
+            "latest": Path("v1"), "notes": "notes", "other": "other"}
+    cluster.publish(tree, "sw", "--tag", "stable")
+    cluster.publish(tree | {"v1/file": "changed"}, "sw")
+    run_export(cluster, export_format, output, "sw/latest", "/sw/notes", "sw/v1/file",
+               "--tag=stable", "--variant", "ARCH=aarch64")
+    directory = unpack_export(export_format, output) / "sw"
+    assert sorted(os.listdir(directory)) == ["latest", "notes", "v1"]
+    assert (directory / "latest/file").read_text() == "one"
+    assert os.readlink(directory / "v1/native") == "aarch64"
+
+
+@for_each_format
+def test_export_has_no_set_user_id_program(cluster, output, tmp_path, export_format):
+    source = write_tree(tmp_path / "source", {"program": "#!/bin/sh"})
+    (source / "program").chmod(0o6755)
+    cluster.publish(source, "app", "--keep-modes")
+    run_export(cluster, export_format, output, "app")
+    assert (unpack_export(export_format, output) / "app/program").stat().st_mode == 0o100755
+
+
+def test_tree_links_only_the_files_that_are_still_the_same(cluster, output, tmp_path):
+    for name in ("same", "tampered", "changed"):
+        cluster.publish({"data": generate_content(name)}, f"app/{name}")
+    earlier = tmp_path / "earlier"
+    run_export(cluster, "tree", earlier, "app")
+    tampered = earlier / "app/tampered/data"
+    times = (0, tampered.stat().st_mtime_ns)
+    tampered.write_bytes(generate_content("other"))
+    os.utime(tampered, ns=times)
+    before = describe_tree(earlier)
+    cluster.publish({"data": generate_content("new")}, "app/changed")
+    result = run_export(cluster, "tree", output, "app", "--link-dest", earlier)
+    assert result["linked_files"] == 1 and 2 * MIB < result["fetched_bytes"] < 2.1 * MIB
+    assert (output / "app/same/data").samefile(earlier / "app/same/data")
+    assert describe_tree(output / "app") == describe_tree(cluster.start_mount().path / "app")
+    assert describe_tree(earlier) == before
+
+
+@for_each_format
+def test_interrupted_export_creates_no_target_and_resumes(cluster, output, export_format):
+    for index in range(4):
+        cluster.publish({"data": generate_content(index)}, f"data/{index}")
+    kill_export = start_stalled_export(cluster, export_format, output, "data")
+    wait_until(lambda: count_stored_bytes(output.with_suffix(".partial")) > 3 * MIB)
+    assert "another export" in run_failing_export(cluster, export_format, output, "data")
+    kill_export()
+    assert not output.exists()
+    assert MIB <= run_export(cluster, export_format, output, "data")["fetched_bytes"] < 1.1 * MIB
+    directory = unpack_export(export_format, output)
+    for index in range(4):
+        assert (directory / f"data/{index}/data").read_bytes() == generate_content(index)
+    assert "give a new --output" in run_failing_export(cluster, export_format, output, "data")
+
+
+@pytest.mark.parametrize("export_format", ["store", "tree", "squashfs"])
+def test_forged_pack_or_full_disk_fails_the_export(cluster, output, tmp_path, export_format):
+    cluster.publish({"data": generate_content("data", 2 * MIB)}, "app")
+    relay = FaultRelay(cluster.origin.port)
+    relay.rewrite = lambda path, status, body: (status, body[::-1] if len(body) >= MIB else body)
+    run_failing_export(cluster, export_format, output, "app", url=relay.url)
+    assert not (output / "export" if export_format == "store" else output).exists()
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    size = "1m" if export_format == "store" else "3m"  # The others fail after the download.
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk], check=True)
+    try:
+        assert "No space" in run_failing_export(cluster, export_format, disk / "output", "app")
+        assert not (disk / ("output/export" if export_format == "store" else "output")).exists()
+    finally:
+        subprocess.run(["umount", disk], check=True)
+
+
+def test_ordinary_user_exports_read_only_directories(start_worker_node, tmp_path):
+    node = start_worker_node()
+    source = write_tree(tmp_path / "source", {"directory/file": "content"})
+    (source / "directory/file").chmod(0o444)
+    for path in (source / "directory", source):
+        path.chmod(0o555)
+    node.cluster.publish(source, "release", "--keep-modes")
+    shutil.copy(node.cluster.trust_key, node.shared_directory)
+    export = f"$AS_USER zenith export {node.cluster.origin.url} release --trust root.pub"
+    output = node.run(f"""
+        {export} --format tree --output first >/dev/null 2>&1
+        {export} --format tree --output second --link-dest first 2>/dev/null
+        stat -c '%U %a' second/release/directory second/release/directory/file; ls
+    """)
+    assert output.endswith("1 files linked batch 555 batch 444 first root.pub second")
+
+
+def test_bad_input_names_its_cause_and_creates_nothing(cluster, output, tmp_path):
+    cluster.publish({"file": "one", "outside": Path("/etc")}, "app")
+    for export_format, arguments, message, exit_code in [
+        ("tree", ["absent"], "no such file", 1), ("tree", ["app/outside"], "leads out", 1),
+        ("tree", [""], "PATH", 2), ("tree", ["app", "--prune"], "needs --format store", 2),
+        ("tree", ["app", "--link-dest", tmp_path / "absent"], "--link-dest", 1),
+        ("tree", ["app", "--link-dest", "/proc"], "on the file system of --output", 1),
+        ("squashfs", ["app", "--link-dest", tmp_path], "needs --format tree", 2),
+        ("zip", ["app"], "squashfs", 2),
+    ]:
+        assert message in run_failing_export(cluster, export_format, output, *arguments,
+                                             exit_code=exit_code)
+    arguments = make_export_arguments(cluster, "squashfs", output, "app")
+    errors = run_zenith(*arguments, env={"PATH": "/absent"}, expected_exit_code=1).stderr
+    assert "needs mksquashfs" in errors
+    assert not output.exists()
