@@ -33,9 +33,10 @@ def isolate_mount_state(tmp_path_factory, monkeypatch):
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    """A new repository with no node started."""
-    created = Cluster(tmp_path / "cluster")
+def cluster(tmp_path, request):
+    """A new repository with no node started. For a test with old_binary, it has format 1."""
+    options = ["--format-version=1"] if "old_binary" in request.fixturenames else []
+    created = Cluster(tmp_path / "cluster", *options)
     yield created
     created.close()
 

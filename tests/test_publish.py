@@ -112,7 +112,7 @@ def test_dropped_extended_attributes_are_reported(cluster, tmp_path):
         os.setxattr(source / name, "user.note", b"value")
     subprocess.run(["tar", "--xattrs", "-cf", tmp_path / "a.tar", "-C", source, "."], check=True)
     for path in (source, tmp_path / "a.tar"):
-        result = cluster.publish(path, "sw")
+        result = cluster.publish(path, "sw", "--no-xattrs")
         names = sorted(map(os.path.basename, result["dropped_extended_attribute_paths"]))
         assert (result["dropped_extended_attributes"], names) == (3, ["bin", "empty", "ping"])
 

@@ -20,6 +20,9 @@ uint64_t GetWeight(const Shard& shard) {
 uint64_t GetWeight(const Entry& entry) {
   uint64_t weight = kEntryWeight + (entry.name.size() + entry.symlink_target.size()) / 2 +
                     entry.extent_pages.size() * kReferenceWeight;
+  if (const EntryMetadata* metadata = entry.metadata.get()) {
+    weight += CountAttributeBytes(metadata->attributes) + (metadata->hard_link ? kLinkWeight : 0);
+  }
   for (const Extent& extent : entry.extents) {
     const bool owns_block = extent.block && extent.length >= extent.block->content_size / 2;
     weight += owns_block ? kReferenceWeight : kExtentWeight;

@@ -36,12 +36,14 @@ StatusOr<Conflict> FindChange(const TreeReader& reader, const Entry* base_top,
 // True if merging the directories `head` and `edited` would undo an attribute of one of them.
 bool HaveConflictingAttributes(const Entry* base, const Entry& head, const Entry& edited) {
   if (!IsDirectory(base)) {
-    return head.mode != edited.mode || HaveConflictingOwners(head, edited.uid, edited.gid);
+    return head.mode != edited.mode || head.GetMetadata() != edited.GetMetadata() ||
+           HaveConflictingOwners(head, edited.uid, edited.gid);
   }
   const auto differs = [&](uint32_t Entry::*member) {
     return edited.*member != base->*member && head.*member != base->*member;
   };
-  return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid);
+  return differs(&Entry::mode) || differs(&Entry::uid) || differs(&Entry::gid) ||
+         (edited.GetMetadata() != base->GetMetadata() && head.GetMetadata() != base->GetMetadata());
 }
 
 // True if `after`, which may be null, is the file or symlink `before` with the same mtime.

@@ -152,6 +152,7 @@ StatusOr<std::optional<TreePath>> FindContentDifference(const TreeReader& reader
     if (left == nullptr || right == nullptr || left->type != right->type ||
         left->mode != right->mode || left->content_hash != right->content_hash ||
         left->symlink_target != right->symlink_target ||
+        left->GetMetadata() != right->GetMetadata() ||
         (DoesOwnerMatter(*left) && (left->uid != right->uid || left->gid != right->gid))) {
       difference = path;
     }

@@ -249,6 +249,7 @@ StatusOr<Entry> TreeEditor::MergeEntry(const Entry* old_entry, const Entry* base
   };
   if (!IsDirectory(base)) return merged;
   merge_attributes(&Entry::mode, &Entry::uid, &Entry::gid);
+  if (entry.GetMetadata() != base->GetMetadata()) merged.metadata = entry.metadata;
   // Take entry.mtime only if no commit has changed the mtime since `base`. Otherwise the mtime
   // could go backwards, or stay equal although the names differ.
   if (old_entry->mtime == base->mtime) merge_attributes(&Entry::mtime);

@@ -17,6 +17,11 @@ uint64_t EstimateMemoryBytes(const Listing& listing) {
     bytes += sizeof(Entry) + 2 * kAllocationOverheadBytes + entry.name.size() +
              entry.symlink_target.size() + entry.extents.capacity() * sizeof(Extent) +
              entry.extent_pages.capacity() * sizeof(ExtentPageRef);
+    if (entry.metadata != nullptr) {
+      const ExtendedAttributes& attributes = entry.metadata->attributes;
+      bytes +=
+          CountAttributeBytes(attributes) + (attributes.size() + 1) * 2 * sizeof(EntryMetadata);
+    }
     if (entry.is_directory()) bytes += EstimateMemoryBytes(*entry.listing);
   }
   return bytes;

@@ -17,6 +17,7 @@ inline constexpr uint64_t kMaxCatalogWeight = 96 * kKiB;
 inline constexpr uint64_t kEntryWeight = 40;
 inline constexpr uint64_t kReferenceWeight = 44;
 inline constexpr uint64_t kExtentWeight = 6;
+inline constexpr uint64_t kLinkWeight = 12;  // Of a HardLink.
 
 // Longer lists move to catalogs of their own, which cost a reader one more round trip.
 inline constexpr size_t kMaxInlineShards = 64;

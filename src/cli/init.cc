@@ -7,6 +7,12 @@
 namespace zenith {
 namespace {
 
+StatusOr<uint64_t> ParseFormatVersion(const std::string& text) {
+  const uint64_t version = ParseUint64(text).value_or(0);
+  if (version >= 1 && version <= kNewestFormatVersion) return version;
+  return InvalidArgumentError("expected 1 to {}, got {}", kNewestFormatVersion, Quote(text));
+}
+
 Status RunInit(const InitializeOptions& options) {
   ZENITH_RETURN_IF_ERROR(InitializeRepository(GetRealFileSystem(), options));
   fmt::print(
@@ -36,6 +42,9 @@ const CommandRegistration kRegistration(
           .SetRequired();
       AddLifetimeOption(command, options->lifetime_seconds,
                         fmt::format("{}s", options->lifetime_seconds));
+      command.AddParsedOption("--format-version", "N", options->format_version, ParseFormatVersion,
+                              "1 for nodes before 0.5.0, without hard links and extended "
+                              "attributes (default: 2)");
       command.AddExample("zenith init /srv/zenith --name software.example.org --keys ~/keys");
       command.SetAction([options] { return RunInit(*options); });
     });

@@ -14,6 +14,11 @@ struct LogOptions {
   bool json = false;
 };
 
+const char* GetNumberName(Operation::Type type) {
+  if (type == Operation::Type::kSetFormatVersion) return "version";
+  return type == Operation::Type::kExpireRevisions ? "count" : "revision";
+}
+
 nlohmann::json DescribeOperations(const OperationLog& log) {
   nlohmann::json items = nlohmann::json::array();
   for (const RecordedOperation& operation : log.operations) {
@@ -26,10 +31,7 @@ nlohmann::json DescribeOperations(const OperationLog& log) {
       item["source"] = FormatTreePath(operation.source_path);
     }
     if (!operation.tag.empty()) item["tag"] = operation.tag;
-    if (operation.number) {
-      item[operation.type == Operation::Type::kExpireRevisions ? "count" : "revision"] =
-          *operation.number;
-    }
+    if (operation.number) item[GetNumberName(operation.type)] = *operation.number;
   }
   return items;
 }

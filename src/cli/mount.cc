@@ -42,6 +42,9 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
       .SetRequired();
   command.AddFlag("--no-live-tree", options->server.omits_live_tree,
                   "Let only pinned jobs read the repository; recommended for dedicated workers");
+  command.AddNegatedFlag(
+      "--no-xattrs", options->server.serves_attributes,
+      "Show no extended attributes, which saves requests under auditd or overlayfs");
   command.AddFlag("--foreground", launch.stay_in_foreground,
                   "Stay in the foreground and log to standard error");
   command.AddFlag("-f", launch.stay_in_foreground, "The same as --foreground");

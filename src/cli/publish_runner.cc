@@ -80,6 +80,8 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
       {"omitted_private_entry_paths", stats.omitted_private_entries.GetKeptPaths()},
       {"dropped_extended_attributes", stats.dropped_attributes.GetCount()},
       {"dropped_extended_attribute_paths", stats.dropped_attributes.GetKeptPaths()},
+      {"separated_hard_links", stats.separated_hard_links.GetCount()},
+      {"separated_hard_link_paths", stats.separated_hard_links.GetKeptPaths()},
       {"new_bytes", stats.new_bytes.load()},
       {"rewritten_bytes", stats.rewritten_bytes.load()},
       {"traced_bytes", stats.traced_bytes.load()},
@@ -124,6 +126,10 @@ void PrintStats(const PublishStats& stats, bool dry_run) {
   if (const PathSample& dropped = stats.dropped_attributes; dropped.GetCount() > 0) {
     fmt::print("dropped the extended attributes or ACLs of {} entries: {}\n", dropped.GetCount(),
                dropped.FormatPaths());
+  }
+  if (const PathSample& separated = stats.separated_hard_links; separated.GetCount() > 0) {
+    fmt::print("stored {} hard links as separate files: {}\n", separated.GetCount(),
+               separated.FormatPaths());
   }
 }
 
@@ -192,6 +198,11 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
                stats.owner_only_tops.FormatPaths());
   }
   if (!options.commit.json) (is_repack ? PrintRepackStats : PrintStats)(stats, publish.dry_run);
+  if (!options.commit.json && origin->base_manifest().format_version < kMetadataFormatVersion &&
+      stats.dropped_attributes.GetCount() + stats.separated_hard_links.GetCount() > 0) {
+    fmt::print(
+        "the repository keeps hard links and user.* attributes after `zenith upgrade-format`\n");
+  }
   nlohmann::json details = DescribeStats(stats, GetMonotonicTime() - start);
   details["path"] = main_change ? nlohmann::json(FormatTreePath(main_change->path)) : nullptr;
   details["tags"] = publish.tags;
@@ -235,6 +246,8 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
                   "Publish every entry as after chmod a+rX");
   command.AddFlag("--keep-modes", filter.keeps_modes,
                   "Publish entries that other users cannot read, with their modes");
+  command.AddNegatedFlag("--no-xattrs", filter.keeps_attributes,
+                         "Drop the user.* attributes of the sources");
   command.AddFlag("--readable-top", filter.makes_top_readable,
                   "Publish only the top directory of each source as after chmod a+rX");
   command

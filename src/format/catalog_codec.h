@@ -14,10 +14,14 @@ namespace zenith {
 // The name of the only entry of a root catalog.
 inline constexpr std::string_view kRootEntryName = "root";
 
-// Encodes the non-empty `listing` with every listing inlined below it.
+// Encodes the non-empty `listing` with every listing inlined below it, in the lowest version that
+// can hold them.
 std::string EncodeCatalog(const Listing& listing);
 // Returns the top listing, which is not empty.
 StatusOr<ListingPtr> DecodeCatalog(std::string_view bytes);
+
+// Returns the version in the header of a catalog that DecodeCatalog accepts.
+uint64_t GetCatalogVersion(std::string_view bytes);
 
 // A root catalog holds one entry of any type, named kRootEntryName; that of a revision is a
 // directory. Returns that entry, or kDataLoss if `top_listing` is not that of a root catalog.

@@ -54,6 +54,34 @@ TEST(CatalogCodecTest, DecodesGoldenCatalog) {
   EXPECT_TRUE(*decoded == *expected);
 }
 
+TEST(CatalogCodecTest, DecodesGoldenCatalogWithMetadata) {
+  std::vector<Entry> entries = MakeSampleListing()->entries();
+  EXPECT_EQ(GetCatalogVersion(EncodeCatalog(*Listing::FromEntries(entries))), 1);
+  entries.front().SetAttributes({{"user.empty", ""}, {"user.zero", std::string(3, '\0')}});
+  entries[1].SetHardLink(HardLink{0, 2, 1});
+  entries.back().SetHardLink(HardLink{3, 70'000, UINT64_MAX});
+  entries.back().SetAttributes({{"user.\xff", "value"}});
+  const ListingPtr expected = Listing::FromEntries(entries);
+  const std::string bytes = LoadGoldenFile("catalog.v2", EncodeCatalog(*expected));
+  EXPECT_EQ(GetCatalogVersion(bytes), 2);
+  ASSERT_OK_AND_ASSIGN(const ListingPtr decoded, DecodeCatalog(bytes));
+  EXPECT_TRUE(*decoded == *expected);
+}
+
+TEST(CatalogCodecTest, RefusesInvalidMetadata) {
+  const auto decode = [](Entry entry, EntryMetadata metadata) {
+    entry.metadata = std::make_shared<EntryMetadata>(std::move(metadata));
+    return DecodeEntries({entry});
+  };
+  const Entry file{.name = "file"};
+  EXPECT_OK(decode(file, {HardLink(), {{"user.a", "1"}}}));
+  EXPECT_FALSE(decode(MakeDirectoryEntry("directory"), {HardLink()}).ok());
+  EXPECT_FALSE(decode(file, {HardLink{.name_count = 1}}).ok());
+  EXPECT_FALSE(decode(file, {{}, {{"security.capability", "1"}}}).ok());
+  EXPECT_FALSE(decode(file, {{}, {{"user.", "1"}}}).ok());
+  EXPECT_FALSE(decode(file, {{}, {{"user.a", std::string(kMaxAttributeBytes, 'x')}}}).ok());
+}
+
 TEST(CatalogCodecTest, DecodesGoldenExtentPage) {
   const std::vector<Extent> expected = MakeSampleExtents();
   ASSERT_OK_AND_ASSIGN(const auto decoded, DecodeExtentPage(LoadGoldenFile(
@@ -83,7 +111,7 @@ TEST(CatalogCodecTest, RefusesEveryTruncationAndTrailingBytes) {
 }
 
 TEST(CatalogCodecTest, ReportsNewerVersion) {
-  EXPECT_THAT(DecodeCatalog("ZCAT\x02"), HasError(StatusCode::kUnimplemented, "version 2"));
+  EXPECT_THAT(DecodeCatalog("ZCAT\x03"), HasError(StatusCode::kUnimplemented, "version 3"));
 }
 
 TEST(CatalogCodecTest, RefusesInvalidNamesAndOrder) {

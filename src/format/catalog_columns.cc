@@ -2,11 +2,11 @@
 
 #include "base/compression.h"
 #include "format/block.h"
+#include "format/entry_metadata.h"
 
 namespace zenith {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
 constexpr uint64_t kMaxColumnBytes = 2 * kMiB;
 constexpr int kZstdLevel = 6;
 
@@ -15,7 +15,7 @@ constexpr int kZstdLevel = 6;
 std::string EncodeColumns(std::string_view magic, ColumnWriters& columns) {
   ByteWriter output;
   output.WriteBytes(magic);
-  output.WriteVarint(kFormatVersion);
+  output.WriteVarint(columns.version);
   for (const ByteWriter* column : columns.GetAll()) {
     output.WriteVarint(column->bytes().size());
     output.WriteString(EncodeBlock(column->bytes(), kZstdLevel));
@@ -28,12 +28,12 @@ StatusOr<ColumnReaders> DecodeColumns(std::string_view magic, std::string_view b
   ByteReader input(bytes);
   if (input.ReadBytes(magic.size()) != magic) return DataLossError("expected magic {}", magic);
   const uint64_t version = input.ReadVarint();
-  if (!input.failed() && version != kFormatVersion) {
+  if (!input.failed() && (version == 0 || version > kNewestFormatVersion)) {
     return UnimplementedError(
-        "{} format version {} is not supported; this program reads version {}", magic, version,
-        kFormatVersion);
+        "{} format version {} is not supported; this program reads versions up to {}", magic,
+        version, kNewestFormatVersion);
   }
-  ColumnReaders columns;
+  ColumnReaders columns{.version = version};
   for (size_t i = 0; i < buffers.size(); ++i) {
     const uint64_t size = input.ReadVarint(kMaxColumnBytes);
     const std::string_view stored = input.ReadString(size);

@@ -17,6 +17,9 @@ inline constexpr std::string_view kExtentPageMagic = "ZEXT";
 // The stored type of an entry. The first three equal EntryType.
 enum StoredEntryKind : uint64_t { kStoredFile, kStoredDirectory, kStoredSymlink, kStoredPagedFile };
 
+// Which parts of an EntryMetadata follow, in a catalog of version 2.
+enum MetadataFlag : uint64_t { kHasHardLink = 1, kHasAttributes = 2 };
+
 // What an extent refers to. kFirstEarlierBlock + i is the block that the object defined i-th.
 enum BlockSelector : uint64_t { kZeros, kPreviousBlock, kNewBlock, kFirstEarlierBlock };
 
@@ -30,6 +33,7 @@ struct CatalogColumns {
     return {&structure, &text, &sizes, &times, &extents, &blocks, &hashes};
   }
 
+  uint64_t version = 1;
   Stream structure;
   Stream text;
   Stream sizes;

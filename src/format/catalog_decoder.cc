@@ -8,7 +8,7 @@
 namespace zenith {
 namespace {
 
-// Entries, shards, extents and extent page references in one object. Bounds its decoded size.
+// Entries, attributes, shards, extents and page references in one object. Bounds its decoded size.
 constexpr uint64_t kMaxItemCount = 65536;
 constexpr int kMaxInlineDepth = 1024;
 constexpr int64_t kMaxNanoseconds = 999'999'999;
@@ -30,6 +30,7 @@ class CatalogDecoder {
   std::vector<Extent> ReadExtentPage() {
     const uint64_t length = columns_.sizes.ReadVarint(kMaxFileBytes);
     Require(length > 0, "an extent page is empty");
+    Require(columns_.version == 1, "an extent page has only version 1");
     return ReadExtents(length);
   }
 
@@ -122,6 +123,7 @@ class CatalogDecoder {
     last_mtime_.nanoseconds =
         ReadDifference(columns_.times, last_mtime_.nanoseconds, kMaxNanoseconds);
     entry.mtime = last_mtime_;
+    if (columns_.version >= kMetadataFormatVersion) ReadMetadata(entry);
     if (entry.is_directory()) {
       entry.listing = ReadListing(depth + 1);
     } else if (entry.is_symlink()) {
@@ -135,6 +137,36 @@ class CatalogDecoder {
       if (kind == kStoredFile) entry.extents = ReadExtents(entry.size);
       if (kind == kStoredPagedFile) entry.extent_pages = ReadExtentPageRefs(entry.size);
     }
+  }
+
+  void ReadMetadata(Entry& entry) {
+    const uint64_t flags = columns_.structure.ReadVarint(kHasHardLink | kHasAttributes);
+    if (flags == 0) return;
+    EntryMetadata metadata;
+    if ((flags & kHasHardLink) != 0) {
+      metadata.hard_link = {static_cast<uint32_t>(columns_.structure.ReadVarint(kMaxPathDepth)),
+                            static_cast<uint32_t>(columns_.structure.ReadVarint(UINT32_MAX)),
+                            columns_.sizes.ReadVarint()};
+      Require(!entry.is_directory() && metadata.hard_link->name_count >= 2,
+              "a hard link is invalid");
+    }
+    if ((flags & kHasAttributes) != 0) metadata.attributes = ReadAttributes();
+    entry.metadata = std::make_shared<const EntryMetadata>(std::move(metadata));
+  }
+
+  ExtendedAttributes ReadAttributes() {
+    const uint64_t count = columns_.structure.ReadVarint();
+    ExtendedAttributes attributes;
+    if (!Require(count > 0, "a list of attributes is empty") || !ReserveItems(count)) return {};
+    for (uint64_t index = 0; index < count && error_ == nullptr; ++index) {
+      std::string name = ReadText();
+      Require(IsUserAttribute(name) && (index == 0 || attributes.rbegin()->first < name),
+              "an attribute's name is invalid or out of order");
+      attributes.emplace(std::move(name),
+                         columns_.text.ReadBytes(columns_.sizes.ReadVarint(kMaxAttributeBytes)));
+    }
+    Require(CountAttributeBytes(attributes) <= kMaxAttributeBytes, "attributes are too large");
+    return attributes;
   }
 
   std::vector<ExtentPageRef> ReadExtentPageRefs(uint64_t remaining_length) {
@@ -222,6 +254,12 @@ StatusOr<Result> DecodeObject(std::string_view magic, std::string_view descripti
 StatusOr<ListingPtr> DecodeCatalog(std::string_view bytes) {
   return DecodeObject<ListingPtr>(kCatalogMagic, "invalid catalog", bytes,
                                   [](CatalogDecoder& decoder) { return decoder.ReadListing(0); });
+}
+
+uint64_t GetCatalogVersion(std::string_view bytes) {
+  ByteReader input(bytes);
+  input.ReadBytes(kCatalogMagic.size());
+  return input.ReadVarint();
 }
 
 StatusOr<EntryPtr> GetRootEntry(const ListingPtr& top_listing) {

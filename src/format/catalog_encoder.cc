@@ -12,6 +12,8 @@ namespace {
 
 class CatalogEncoder {
  public:
+  explicit CatalogEncoder(uint64_t version = 1) { columns_.version = version; }
+
   void WriteListing(const Listing& listing) {
     const bool has_shards = !listing.shards().empty();
     columns_.structure.WriteVarint(2 * (listing.entries().size() + listing.shards().size()) +
@@ -66,6 +68,7 @@ class CatalogEncoder {
         static_cast<uint64_t>(entry.mtime.seconds) - static_cast<uint64_t>(last_mtime_.seconds)));
     columns_.times.WriteSignedVarint(int64_t{entry.mtime.nanoseconds} - last_mtime_.nanoseconds);
     last_mtime_ = entry.mtime;
+    if (columns_.version >= kMetadataFormatVersion) WriteMetadata(entry.GetMetadata());
     if (entry.is_directory()) return WriteListing(*entry.listing);
     if (entry.is_symlink()) return WriteText(entry.symlink_target);
     columns_.sizes.WriteVarint(entry.size);
@@ -74,6 +77,22 @@ class CatalogEncoder {
     for (const ExtentPageRef& page : entry.extent_pages) {
       WriteObjectRef(page.object);
       columns_.sizes.WriteVarint(page.length);
+    }
+  }
+
+  void WriteMetadata(const EntryMetadata& metadata) {
+    columns_.structure.WriteVarint((metadata.hard_link ? kHasHardLink : uint64_t{0}) |
+                                   (metadata.attributes.empty() ? uint64_t{0} : kHasAttributes));
+    if (const std::optional<HardLink>& link = metadata.hard_link) {
+      columns_.structure.WriteVarint(link->anchor_distance);
+      columns_.structure.WriteVarint(link->name_count);
+      columns_.sizes.WriteVarint(link->id);
+    }
+    if (!metadata.attributes.empty()) columns_.structure.WriteVarint(metadata.attributes.size());
+    for (const auto& [name, value] : metadata.attributes) {
+      WriteText(name);
+      columns_.sizes.WriteVarint(value.size());
+      columns_.text.WriteBytes(value);
     }
   }
 
@@ -134,7 +153,7 @@ class CatalogEncoder {
 }  // namespace
 
 std::string EncodeCatalog(const Listing& listing) {
-  CatalogEncoder encoder;
+  CatalogEncoder encoder(GetRequiredFormatVersion(listing));
   encoder.WriteListing(listing);
   return encoder.Finish(kCatalogMagic);
 }

@@ -34,6 +34,7 @@ void WriteOperation(ByteWriter& writer, const Operation& operation) {
     writer.WriteVarint(operation.revision ? 1 : 0);
     if (operation.revision) writer.WriteVarint(*operation.revision);
   }
+  if (operation.type == Type::kSetFormatVersion) writer.WriteVarint(operation.format_version);
   if (operation.type == Type::kSetMessage) writer.WriteString(operation.message);
   if (operation.type == Type::kSetKeyList) writer.WriteString(operation.key_list);
   if (operation.type == Type::kExpireRevisions) {
@@ -43,7 +44,8 @@ void WriteOperation(ByteWriter& writer, const Operation& operation) {
 }
 
 Operation ReadOperation(ByteReader& reader) {
-  Operation operation = MakeOperation(ReadEnum(reader, Type::kSetMessage));
+  Operation operation = MakeOperation(ReadEnum(reader, Type::kSetFormatVersion));
+  if (operation.type == Type::kSetFormatVersion) operation.format_version = reader.ReadVarint();
   if (operation.EditsTree()) operation.path = ReadTreePath(reader);
   if (operation.AddsContent()) operation.root_catalog = ReadObjectRef(reader);
   if (operation.type == Type::kCopy) operation.source_path = ReadTreePath(reader);
@@ -93,6 +95,8 @@ std::string DescribeOperation(const Operation& operation) {
       return "change keys";
     case Type::kExpireRevisions:
       return fmt::format("expire {} revisions", operation.expired_revisions.size());
+    case Type::kSetFormatVersion:
+      return fmt::format("upgrade to format version {}", operation.format_version);
     case Type::kSetMessage:
       break;
   }
@@ -161,6 +165,12 @@ Operation Operation::MakeExpireRevisions(std::vector<uint64_t> revisions) {
 Operation Operation::MakeSetMessage(std::string message) {
   Operation operation = MakeOperation(Type::kSetMessage);
   operation.message = std::move(message);
+  return operation;
+}
+
+Operation Operation::MakeSetFormatVersion(uint64_t format_version) {
+  Operation operation = MakeOperation(Type::kSetFormatVersion);
+  operation.format_version = format_version;
   return operation;
 }
 

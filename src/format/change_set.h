@@ -43,6 +43,8 @@ struct Operation {
     kMerge = 9,
     // Records `message` in the revision log.
     kSetMessage = 10,
+    // Raises Manifest::format_version to `format_version`.
+    kSetFormatVersion = 11,
   };
 
   static Operation MakePut(TreePath path, const ObjectRef& root_catalog);
@@ -56,6 +58,7 @@ struct Operation {
   static Operation MakeSetKeyList(std::string key_list);
   static Operation MakeExpireRevisions(std::vector<uint64_t> revisions);
   static Operation MakeSetMessage(std::string message);
+  static Operation MakeSetFormatVersion(uint64_t format_version);
 
   // True for the operations that write `path`.
   bool EditsTree() const { return type <= Type::kCopy || type == Type::kMerge; }
@@ -77,6 +80,7 @@ struct Operation {
   std::string key_list;
   std::vector<uint64_t> expired_revisions;
   std::string message;  // Without NUL.
+  uint64_t format_version = 0;
 };
 
 // True if `operation` only marks a directory that a merge replaces.

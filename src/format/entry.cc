@@ -7,7 +7,25 @@ namespace {
 
 uint64_t AddSaturating(uint64_t left, uint64_t right) { return left + std::min(right, ~left); }
 
+std::shared_ptr<const EntryMetadata> ShareMetadata(EntryMetadata metadata) {
+  if (!metadata.hard_link && metadata.attributes.empty()) return nullptr;
+  return std::make_shared<const EntryMetadata>(std::move(metadata));
+}
+
 }  // namespace
+
+const EntryMetadata& Entry::GetMetadata() const {
+  static const auto* const kEmpty = new EntryMetadata();
+  return metadata != nullptr ? *metadata : *kEmpty;
+}
+
+void Entry::SetHardLink(const std::optional<HardLink>& link) {
+  metadata = ShareMetadata({link, GetMetadata().attributes});
+}
+
+void Entry::SetAttributes(ExtendedAttributes attributes) {
+  metadata = ShareMetadata({GetMetadata().hard_link, std::move(attributes)});
+}
 
 SubtreeCounts& SubtreeCounts::operator+=(const SubtreeCounts& other) {
   entry_count = AddSaturating(entry_count, other.entry_count);
@@ -71,7 +89,16 @@ SubtreeCounts GetSubtreeCounts(const Entry& entry) {
 bool HaveSameAttributesAndContent(const Entry& left, const Entry& right) {
   return left.type == right.type && left.mode == right.mode && left.uid == right.uid &&
          left.gid == right.gid && left.mtime == right.mtime && left.size == right.size &&
-         left.content_hash == right.content_hash && left.symlink_target == right.symlink_target;
+         left.content_hash == right.content_hash && left.symlink_target == right.symlink_target &&
+         (left.metadata == right.metadata || left.GetMetadata() == right.GetMetadata());
+}
+
+uint64_t GetRequiredFormatVersion(const Listing& listing) {
+  const bool has_metadata = std::ranges::any_of(listing.entries(), [](const Entry& entry) {
+    return entry.metadata != nullptr ||
+           (entry.is_directory() && GetRequiredFormatVersion(*entry.listing) > 1);
+  });
+  return has_metadata ? kMetadataFormatVersion : 1;
 }
 
 Shard MakeShard(const ObjectRef& catalog, const Listing& listing) {

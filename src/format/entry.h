@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "format/block.h"
+#include "format/entry_metadata.h"
 #include "format/object_ref.h"
 
 namespace zenith {
@@ -80,6 +81,11 @@ struct Entry {
   bool is_file() const { return type == EntryType::kFile; }
   bool is_directory() const { return type == EntryType::kDirectory; }
   bool is_symlink() const { return type == EntryType::kSymlink; }
+  bool is_hard_link() const { return metadata != nullptr && metadata->hard_link.has_value(); }
+  // Returns an empty value if `metadata` is null.
+  const EntryMetadata& GetMetadata() const;
+  void SetHardLink(const std::optional<HardLink>& link);
+  void SetAttributes(ExtendedAttributes attributes);
 
   // Compares everything, including where the content is stored. Equal entries have equal
   // subtrees. The cost is bounded by one catalog.
@@ -100,6 +106,8 @@ struct Entry {
 
   std::string symlink_target;  // Symlinks.
   ListingPtr listing;          // Directories; never null.
+
+  std::shared_ptr<const EntryMetadata> metadata;  // Null instead of empty.
 };
 using EntryPtr = std::shared_ptr<const Entry>;
 
@@ -140,9 +148,12 @@ std::string_view GetTypeName(const Entry& entry);
 // Returns the totals of `entry` itself and everything below it.
 SubtreeCounts GetSubtreeCounts(const Entry& entry);
 
-// True if stat, read and readlink cannot tell the entries apart. Ignores the name, the location of
-// the content, and a directory's children.
+// True if stat, read, readlink and getxattr cannot tell the entries apart. Ignores the name, the
+// location of the content, and a directory's children.
 bool HaveSameAttributesAndContent(const Entry& left, const Entry& right);
+
+// Returns the lowest format version that can hold `listing` and the listings inlined below it.
+uint64_t GetRequiredFormatVersion(const Listing& listing);
 
 // Returns the shard that describes the non-empty `listing`, stored as the top of `catalog`. A
 // shard is valid for a catalog exactly if it equals this result.

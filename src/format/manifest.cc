@@ -1,5 +1,6 @@
 #include "format/manifest.h"
 
+#include "format/entry_metadata.h"
 #include "format/path.h"
 #include "format/signed_text.h"
 
@@ -7,7 +8,6 @@ namespace zenith {
 namespace {
 
 constexpr std::string_view kKind = "zenith-manifest";
-constexpr uint64_t kFormatVersion = 1;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ Status ValidateRepositoryName(std::string_view name) {
 }
 
 std::string EncodeManifest(const Manifest& manifest, const PrivateKey& signing_key) {
-  SignedTextWriter writer(kKind, kFormatVersion);
+  SignedTextWriter writer(kKind, manifest.format_version);
   writer.AddLine("name {}", manifest.repository_name);
   writer.AddLine("revision {}", manifest.revision);
   writer.AddObjectRef("root", manifest.root);
@@ -38,8 +38,8 @@ std::string EncodeManifest(const Manifest& manifest, const PrivateKey& signing_k
 }
 
 StatusOr<Manifest> DecodeManifest(std::string_view bytes) {
-  ZENITH_ASSIGN_OR_RETURN(auto reader,
-                          SignedTextReader::Parse(bytes, kKind, kFormatVersion, kMaxManifestBytes));
+  ZENITH_ASSIGN_OR_RETURN(
+      auto reader, SignedTextReader::Parse(bytes, kKind, kNewestFormatVersion, kMaxManifestBytes));
   Manifest manifest{.repository_name = std::string(reader.GetLine("name", 1)[0]),
                     .revision = reader.GetNumber("revision"),
                     .root = reader.GetObjectRef("root"),
@@ -48,7 +48,8 @@ StatusOr<Manifest> DecodeManifest(std::string_view bytes) {
                     .key_list = reader.GetObjectRef("key-list"),
                     .key_list_number = reader.GetNumber("key-list-number"),
                     .revision_index = reader.GetObjectRef("revision-index"),
-                    .signing_key = reader.signers().front()};
+                    .signing_key = reader.signers().front(),
+                    .format_version = reader.version()};
   if (reader.HasKey("purge-revision")) {
     manifest.purge_revision = reader.GetNumber("purge-revision");
     manifest.purge_list = reader.GetObjectRef("purge-list");

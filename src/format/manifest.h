@@ -28,6 +28,8 @@ struct Manifest {
   uint64_t purge_revision = 0;
   ObjectRef purge_list;
   PublicKey signing_key;  // Set by DecodeManifest; EncodeManifest takes it from its key.
+  // No catalog that it reaches has a higher one. A program that reads only lower ones refuses it.
+  uint64_t format_version = 1;
 };
 
 // 1 to 255 characters of [A-Za-z0-9._-].

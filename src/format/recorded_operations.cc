@@ -27,6 +27,7 @@ constexpr auto kFormats = std::to_array<OperationFormat>({
     {kExpireRevisions, "expire-revisions", 0},
     {kMerge, "merge", 1},
     {kSetMessage, "set-message", 0},
+    {kSetFormatVersion, "set-format-version", 0},
 });
 
 const OperationFormat& GetFormat(Operation::Type type) {
@@ -66,6 +67,10 @@ std::vector<RecordedOperation> RecordOperations(std::span<const Operation> opera
   std::vector<RecordedOperation> records;
   for (const Operation& operation : operations) {
     if (operation.type == kSetMessage) continue;
+    if (operation.type == kSetFormatVersion) {
+      records.push_back({.type = kSetFormatVersion, .number = operation.format_version});
+      continue;
+    }
     records.push_back({operation.type, operation.path, operation.source_path, operation.tag,
                        operation.type == kExpireRevisions ? operation.expired_revisions.size()
                                                           : operation.revision});

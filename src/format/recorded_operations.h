@@ -29,7 +29,7 @@ struct RecordedOperation {
   TreePath path;
   TreePath source_path;
   std::string tag;
-  // Operation::revision or, for kExpireRevisions, the number of revisions.
+  // Operation::revision, Operation::format_version, or the number of expired revisions.
   std::optional<uint64_t> number;
 };
 

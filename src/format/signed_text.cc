@@ -20,15 +20,17 @@ std::string SignedTextWriter::Sign(const std::vector<const PrivateKey*>& keys) c
 }
 
 StatusOr<SignedTextReader> SignedTextReader::Parse(std::string_view bytes, std::string_view kind,
-                                                   uint64_t version, uint64_t max_bytes) {
+                                                   uint64_t max_version, uint64_t max_bytes) {
   const std::string_view header = bytes.substr(0, std::min(bytes.find('\n'), kMaxQuotedBytes));
   const Values header_fields = SplitText(header, ' ');
   if (header_fields.size() != 2 || header_fields[0] != kind || !ParseUint64(header_fields[1])) {
     return DataLossError("expected a {}, found {}", kind, Quote(header));
   }
-  if (ParseUint64(header_fields[1]) != version) {
-    return UnimplementedError("{} version {} is not supported; this program reads version {}", kind,
-                              header_fields[1], version);
+  const uint64_t version = ParseUint64(header_fields[1]).value_or(0);
+  if (version == 0 || version > max_version) {
+    return UnimplementedError(
+        "{} version {} is not supported; this program reads versions up to {}", kind, version,
+        max_version);
   }
   if (bytes.size() > max_bytes) return DataLossError("{} exceeds {} bytes", kind, max_bytes);
   const size_t body_end = bytes.find("\nsignature ");
@@ -37,6 +39,7 @@ StatusOr<SignedTextReader> SignedTextReader::Parse(std::string_view bytes, std::
   }
   SignedTextReader reader;
   reader.kind_ = kind;
+  reader.version_ = version;
   for (const std::string_view line : SplitText(bytes.substr(0, bytes.size() - 1), '\n')) {
     ZENITH_RETURN_IF_ERROR(AddContext(reader.ParseLine(line, bytes.substr(0, body_end + 1)), kind));
   }

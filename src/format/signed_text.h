@@ -44,7 +44,7 @@ class SignedTextReader {
 
   // Verifies every signature against the key on its line.
   static StatusOr<SignedTextReader> Parse(std::string_view bytes, std::string_view kind,
-                                          uint64_t version, uint64_t max_bytes);
+                                          uint64_t max_version, uint64_t max_bytes);
 
   // Returns the lines with `key`, each of which must have at least `value_count` values.
   std::vector<Values> GetLines(std::string_view key, size_t value_count);
@@ -60,6 +60,7 @@ class SignedTextReader {
   // Records `error` as kDataLoss, unless it is OK.
   void RecordError(const Status& error);
 
+  uint64_t version() const { return version_; }
   const std::vector<PublicKey>& signers() const { return signers_; }
   const Status& status() const { return status_; }
 
@@ -67,6 +68,7 @@ class SignedTextReader {
   Status ParseLine(std::string_view line, std::string_view signed_bytes);
 
   std::string_view kind_;
+  uint64_t version_ = 0;
   std::multimap<std::string_view, Values> lines_;
   std::vector<PublicKey> signers_;
   Status status_;

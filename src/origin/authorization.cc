@@ -53,6 +53,10 @@ Status AuthorizeChangeSet(const Principal& principal, const ChangeSet& change_se
       ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, operation.path));
     } else if (operation.type == Operation::Type::kExpireRevisions) {
       ZENITH_RETURN_IF_ERROR(AuthorizeGarbageCollection(principal));
+    } else if (operation.type == Operation::Type::kSetFormatVersion && !principal.OwnsWholeTree()) {
+      return PermissionDeniedError(
+          "a format upgrade needs a publisher key for the whole tree, which {} is not",
+          Quote(principal.name));
     } else if (operation.type != Operation::Type::kSetKeyList) {  // Signed by the root key itself.
       ZENITH_RETURN_IF_ERROR(AuthorizePublishing(principal));
     }

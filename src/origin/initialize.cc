@@ -37,6 +37,7 @@ Status CommitFirstRevision(Repository& repository, const InitializeOptions& opti
   manifest.repository_name = options.repository_name;
   manifest.publish_unix_seconds = GetUnixSeconds();
   manifest.lifetime_seconds = options.lifetime_seconds;
+  manifest.format_version = options.format_version;
   ZENITH_ASSIGN_OR_RETURN(manifest.key_list,
                           WriteObject(writer, EncodeKeyList(key_list, root_key)));
   ZENITH_ASSIGN_OR_RETURN(

@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "base/signing.h"
+#include "format/entry_metadata.h"
 #include "format/manifest.h"
 
 namespace zenith {
@@ -15,6 +16,7 @@ struct InitializeOptions {
   std::string repository_name;
   std::string key_directory;
   uint64_t lifetime_seconds = Manifest().lifetime_seconds;
+  uint64_t format_version = kNewestFormatVersion;
 };
 
 // Creates revision 0, an empty tree, and NAME.key and NAME.pub for the names root, signing,

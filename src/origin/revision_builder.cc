@@ -122,11 +122,22 @@ class RevisionBuilder {
 
   Status EditMetadata(const Operation& operation) {
     if (operation.type == Type::kSetMessage) return OkStatus();
+    if (operation.type == Type::kSetFormatVersion)
+      return SetFormatVersion(operation.format_version);
     if (operation.type == Type::kSetKeyList) return SetKeyList(operation.key_list);
     if (operation.type == Type::kExpireRevisions) {
       return ExpireRevisions(operation.expired_revisions);
     }
     return ApplyTagOperation(index_, writer_, head_.manifest.revision, request_, operation);
+  }
+
+  Status SetFormatVersion(uint64_t version) {
+    if (version < draft_.manifest.format_version || version > kNewestFormatVersion) {
+      return FailedPreconditionError("format version {} is not between the current {} and {}",
+                                     version, draft_.manifest.format_version, kNewestFormatVersion);
+    }
+    draft_.manifest.format_version = version;
+    return OkStatus();
   }
 
   Status ExpireRevisions(std::vector<uint64_t> revisions) {

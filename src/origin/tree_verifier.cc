@@ -5,6 +5,7 @@
 #include <future>
 
 #include "catalog/purge_list.h"
+#include "format/catalog_codec.h"
 #include "origin/index_rebuilder.h"
 #include "origin/tuning.h"
 
@@ -22,6 +23,16 @@ uint64_t GetReferenceBytes(std::span<const Shard> shards, std::span<const Object
   uint64_t bytes = shards.size_bytes() + packs.size_bytes();
   for (const Shard& shard : shards) bytes += shard.first_name.size() + shard.last_name.size();
   return bytes;
+}
+
+// Released nodes cannot decode a catalog of a newer version, whatever it holds.
+Status CheckFormatVersion(Repository& repository, ObjectStore& objects, const ObjectRef& catalog) {
+  const uint64_t max_version = repository.GetHead()->manifest.format_version;
+  if (max_version == kNewestFormatVersion) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, objects.Get(catalog));
+  if (GetCatalogVersion(bytes) <= max_version) return OkStatus();
+  return InvalidArgumentError("catalog {} has format version {}, but the repository has {}",
+                              catalog.hash, GetCatalogVersion(bytes), max_version);
 }
 
 // A batch that either a thread of the shared pool or the thread of its catalog runs.
@@ -241,6 +252,7 @@ StatusOr<TreeVerifier::CatalogState> TreeVerifier::VerifyCatalog(
   if (stop_source_.stop_requested()) return CancelledError("verification was cancelled");
   ZENITH_RETURN_IF_ERROR(RequireObject(catalog, absent_object));
   ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, storage_.reader.LoadCatalog(catalog));
+  ZENITH_RETURN_IF_ERROR(CheckFormatVersion(repository_, storage_.objects, catalog));
   CatalogState state;
   state.summary = MakeShard(catalog, *listing);
   state.is_committed = repository_.IsComplete(catalog);

@@ -155,6 +155,17 @@ TEST_F(VerificationTest, RefusesAShardThatMisdescribesItsCatalog) {
   }
 }
 
+TEST_F(VerificationTest, AcceptsMetadataOnlyAfterTheFormatUpgrade) {
+  Entry file = upload_.AddFile("a", {"1"});
+  file.SetAttributes({{"user.a", "1"}});
+  const ObjectRef root = AddUncheckedRoot(Listing::FromShards({AddShard({file})}));
+  ExpectInvalid(root, "has format version 2");
+  EXPECT_FALSE(Begin()->Commit({Operation::MakeSetFormatVersion(3)}).ok());
+  ASSERT_OK(Begin()->Commit({Operation::MakeSetFormatVersion(2)}));
+  EXPECT_OK(CommitRoot(root));
+  EXPECT_FALSE(Begin()->Commit({Operation::MakeSetFormatVersion(1)}).ok());
+}
+
 TEST_F(VerificationTest, RefusesMalformedCatalogs) {
   const Entry first = upload_.AddFile("a", {"1"});
   const Entry last = upload_.AddFile("c", {"2"});

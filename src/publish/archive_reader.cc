@@ -106,15 +106,22 @@ StatusOr<uint32_t> GetPermissions(archive_entry* header) {
   return RestrictModeToNfs4Acl(RestrictModeToAcl(mode, acl), nfs4_acl) & ALLPERMS;
 }
 
-bool HasSignificantAttributes(archive_entry* header) {
+void ReadExtendedAttributes(archive_entry* header, ArchiveMember& member) {
+  member.has_dropped_attributes = archive_entry_acl_types(header) != 0;
+  ExtendedAttributes attributes;
   archive_entry_xattr_reset(header);
   const char* name = nullptr;
   const void* value = nullptr;
   size_t size = 0;
   while (archive_entry_xattr_next(header, &name, &value, &size) == ARCHIVE_OK) {
-    if (IsSignificantAttribute(ToView(name))) return true;
+    // Linux lets no program read a user attribute of a symlink.
+    if (IsUserAttribute(ToView(name)) && !member.entry.is_symlink()) {
+      attributes.emplace(name, std::string(static_cast<const char*>(value), size));
+    } else {
+      member.has_dropped_attributes |= IsSignificantAttribute(ToView(name));
+    }
   }
-  return archive_entry_acl_types(header) != 0;
+  member.entry.SetAttributes(std::move(attributes));
 }
 
 uint64_t GetDataSize(archive_entry* header) {
@@ -168,7 +175,7 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
     if (!permissions.ok()) return AddContext(permissions.status(), Quote(member.path));
     entry.mode = *permissions;
   }
-  member.has_extended_attributes = HasSignificantAttributes(header);
+  ReadExtendedAttributes(header, member);
   entry.uid = uid;
   entry.gid = gid;
   entry.mtime = {archive_entry_mtime(header), static_cast<uint32_t>(nanoseconds)};

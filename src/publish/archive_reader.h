@@ -20,7 +20,7 @@ struct ArchiveMember {
   std::optional<std::string> hard_link_target;
   Entry entry;  // Attributes only.
   SpecialKind special_kind = SpecialKind::kNone;
-  bool has_extended_attributes = false;  // Or an ACL.
+  bool has_dropped_attributes = false;  // See SourceItem.
   // What GNU tar's listing of a directory in an incremental archive says.
   bool omits_children = false;
   bool renames_directories = false;

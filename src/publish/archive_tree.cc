@@ -39,6 +39,13 @@ Status ArchiveTree::AddMember(const ArchiveMember& member, MemberRecord record) 
       return InvalidArgumentError("hard link target {} does not exist",
                                   Quote(*member.hard_link_target));
     }
+    if (record.is_forward_link) {
+      has_forward_links_ = true;
+    } else {
+      linked_file_ids_.insert(record.file_id);
+    }
+  } else {
+    record.file_id = next_file_id_++;
   }
   record.layer_number = layer_number_;
   // In a layer, a whiteout device needs no special case: it replaces the lower entry and is then

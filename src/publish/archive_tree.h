@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <span>
 #include <string>
@@ -31,6 +33,11 @@ class ArchiveTree {
   // Returns the record of the non-directory `target`, or a forward link if there is none yet.
   StatusOr<MemberRecord> FindLinkTarget(const std::string& target);
 
+  bool MayHaveSeveralNames(const MemberRecord& record) const {
+    return !record.entry.is_directory() &&
+           (has_forward_links_ || linked_file_ids_.contains(record.file_id));
+  }
+
   const MemberRecord& root() const { return root_; }
   // Returns the next children of a directory after `after_name`, with hard links resolved, or none
   // at the end. Call it only after the last AddMember.
@@ -49,6 +56,9 @@ class ArchiveTree {
   MemberTable table_;
   MemberRecord root_;
   uint64_t next_directory_id_ = 1;
+  uint64_t next_file_id_ = 1;
+  absl::flat_hash_set<uint64_t> linked_file_ids_;
+  bool has_forward_links_ = false;  // Their targets are not in `linked_file_ids_`.
   // The names and ids of the last path that CreateDirectories resolved.
   std::vector<std::pair<std::string, uint64_t>> recent_directories_;
   uint16_t layer_number_ = 0;

@@ -71,9 +71,6 @@ Status BatchReader::ReadSegment(BatchItem& item, char* buffer, HashChainLink* ha
       std::min(entry.size - item.offset, item.length + PrivateKeyDetector::kKeyTextBytes);
   ZENITH_RETURN_IF_ERROR(item.source.content->Read(item.offset, {buffer, read_bytes}));
   ZENITH_RETURN_IF_ERROR(key_detector_.CheckContent({buffer, read_bytes}, *item.source.content));
-  if (item.offset == 0 && item.source.content->HasExtendedAttributes()) {
-    stats_.dropped_attributes.AddPath(item.source.content->GetPath());
-  }
   const std::string_view segment(buffer, item.length);
   size_t offset = 0;
   for (const Chunk& chunk : SplitIntoChunks(segment, chunk_bytes_)) {

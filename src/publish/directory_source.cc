@@ -3,7 +3,6 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -17,6 +16,7 @@
 #include "base/text.h"
 #include "format/path.h"
 #include "publish/access_acl.h"
+#include "publish/file_attributes.h"
 #include "publish/nfs4_acl.h"
 #include "publish/symlink_reader.h"
 #include "publish/tuning.h"
@@ -35,6 +35,14 @@ struct OpenDirectory {
       path.insert(0, level->name.ends_with('/') ? level->name : level->name + '/');
     }
     return path;
+  }
+
+  // Returns a path for the calls on extended attributes. Their variants for descriptors would need
+  // to open files that the publish excludes.
+  std::string GetAttributePath(const std::string& child_name) const {
+    static const bool has_proc = access("/proc/self/fd", X_OK) == 0;
+    return has_proc ? fmt::format("/proc/self/fd/{}/{}", descriptor.get(), child_name)
+                    : GetChildPath(child_name);
   }
 
   // Describes errno after a call on a name that the listing contained.
@@ -73,34 +81,27 @@ struct FileAttributes {
         mode(attributes.st_mode),
         uid(attributes.st_uid),
         gid(attributes.st_gid),
-        special_kind(GetSpecialKind(attributes.st_mode, attributes.st_rdev)) {}
+        special_kind(GetSpecialKind(attributes.st_mode, attributes.st_rdev)),
+        device(attributes.st_dev),
+        has_several_names(attributes.st_nlink > 1 && !S_ISDIR(attributes.st_mode)) {}
 
   FileVersion version;
   uint32_t mode;
   uint32_t uid;
   uint32_t gid;
   SpecialKind special_kind;
+  dev_t device;
+  bool has_several_names;
+  bool has_dropped_attributes = false;
+  std::shared_ptr<const EntryMetadata> metadata;
+  Status metadata_status;  // No error if the entry is excluded.
 };
-
-// Returns nullopt and sets errno on failure.
-std::optional<std::string> ReadAttribute(const std::string& path, const char* name) {
-  ssize_t size = lgetxattr(path.c_str(), name, nullptr, 0);
-  std::string value(std::max<ssize_t>(size, 0), '\0');
-  if (size > 0) size = lgetxattr(path.c_str(), name, value.data(), value.size());
-  if (size < 0) return std::nullopt;
-  value.resize(size);
-  return value;
-}
 
 // Applies the access ACL of the entry `name`, if it has one, to `attributes`.
 Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
                       struct stat& attributes) {
   if (!S_ISREG(attributes.st_mode) && !S_ISDIR(attributes.st_mode)) return OkStatus();
-  // fgetxattr would need to open files that the publish excludes.
-  static const bool has_proc = access("/proc/self/fd", X_OK) == 0;
-  const std::string path =
-      has_proc ? fmt::format("/proc/self/fd/{}/{}", directory.descriptor.get(), name)
-               : directory.GetChildPath(name);
+  const std::string path = directory.GetAttributePath(name);
   if (const auto value = ReadAttribute(path, kAccessAclAttribute)) {
     attributes.st_mode = RestrictModeToAcl(attributes.st_mode, ParseAclAttribute(*value));
     return OkStatus();
@@ -116,6 +117,23 @@ Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
   return directory.MakeChildError("read the ACL of", name);
 }
 
+// Completes `status`, which describes the entry `name`.
+StatusOr<FileAttributes> LoadFileAttributes(const OpenDirectory& directory, const std::string& name,
+                                            struct stat status) {
+  ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(directory, name, status));
+  FileAttributes attributes(status);
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return attributes;
+  if (auto local = ReadLocalAttributes(directory.GetAttributePath(name))) {
+    attributes.has_dropped_attributes = local->has_other_attributes;
+    Entry entry;
+    entry.SetAttributes(std::move(local->user_attributes));
+    attributes.metadata = std::move(entry.metadata);
+  } else {
+    attributes.metadata_status = directory.MakeChildError("read the extended attributes of", name);
+  }
+  return attributes;
+}
+
 // Two writes within one clock tick leave the same ctime, so only a read that starts after that tick
 // can detect the second one.
 void WaitForNextFileTime(const Timestamp& ctime) {
@@ -127,14 +145,6 @@ void WaitForNextFileTime(const Timestamp& ctime) {
   if (std::chrono::abs(age) < kFileTimeGranularity) {
     std::this_thread::sleep_for(kFileTimeGranularity - age);
   }
-}
-
-bool HasSignificantAttributes(const FileDescriptor& file) {
-  std::array<char, 256> names;
-  const ssize_t size = flistxattr(file.get(), names.data(), names.size());
-  if (size <= 0) return size < 0 && errno == ERANGE;
-  return std::ranges::any_of(SplitText({names.data(), static_cast<size_t>(size)}, '\0'),
-                             IsSignificantAttribute);
 }
 
 class DirectoryFileContent : public FileContent {
@@ -155,7 +165,6 @@ class DirectoryFileContent : public FileContent {
     const FileDescriptor opened = kept_file_.is_valid() ? FileDescriptor() : OpenFile();
     const FileDescriptor& file = kept_file_.is_valid() ? kept_file_ : opened;
     if (!file.is_valid()) return directory_->MakeChildError("open", name_);
-    if (offset == 0) has_extended_attributes_ = HasSignificantAttributes(file);
     while (!buffer.empty()) {
       const ssize_t byte_count =
           pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
@@ -172,7 +181,6 @@ class DirectoryFileContent : public FileContent {
     return OkStatus();
   }
 
-  bool HasExtendedAttributes() const override { return has_extended_attributes_; }
   std::string GetPath() const override { return directory_->GetChildPath(name_); }
 
  private:
@@ -186,7 +194,6 @@ class DirectoryFileContent : public FileContent {
   const std::shared_ptr<const OpenDirectory> directory_;
   const std::string name_;
   const FileVersion version_;
-  mutable std::atomic<bool> has_extended_attributes_ = false;
 };
 
 struct Child;
@@ -228,6 +235,10 @@ SourceItem MakeItem(std::string name, EntryType type, const FileAttributes& attr
   item.entry.uid = attributes.uid;
   item.entry.gid = attributes.gid;
   item.entry.mtime = attributes.version.mtime;
+  item.entry.metadata = attributes.metadata;
+  item.has_dropped_attributes = attributes.has_dropped_attributes;
+  item.refusal = attributes.metadata_status;
+  if (attributes.has_several_names) item.identity = {attributes.device, attributes.version.inode};
   return item;
 }
 
@@ -301,8 +312,9 @@ class DirectorySource : public Source {
     if (fstat(descriptor, &attributes) != 0 || lseek(descriptor, 0, SEEK_SET) != 0) {
       return root_->MakeChildError("list", "");
     }
-    ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(*root_, "", attributes));
-    return EnterDirectory(root_, FileAttributes(attributes), root_children_);
+    ZENITH_ASSIGN_OR_RETURN(const FileAttributes loaded,
+                            LoadFileAttributes(*root_, "", attributes));
+    return EnterDirectory(root_, loaded, root_children_);
   }
 
   SourceItem EnterDirectory(const std::shared_ptr<const OpenDirectory>& directory,
@@ -316,9 +328,7 @@ class DirectorySource : public Source {
       }
     }
     levels_.push_back({directory, children.value_or(nullptr), 0, children.status()});
-    SourceItem item = MakeItem(directory->name, EntryType::kDirectory, attributes);
-    item.has_extended_attributes = HasSignificantAttributes(directory->descriptor);
-    return item;
+    return MakeItem(directory->name, EntryType::kDirectory, attributes);
   }
 
   StatusOr<SourceItem> ReadChild(const std::shared_ptr<const OpenDirectory>& parent,
@@ -330,8 +340,7 @@ class DirectorySource : public Source {
       if (fstatat(parent_descriptor, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
         return parent->MakeChildError("stat", name);
       }
-      ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(*parent, name, status));
-      listed.attributes.emplace(status);
+      ZENITH_ASSIGN_OR_RETURN(listed.attributes, LoadFileAttributes(*parent, name, status));
     }
     const FileAttributes& attributes = *listed.attributes;
     if (S_ISREG(attributes.mode)) return MakeFileItem(parent, name, attributes);
@@ -382,8 +391,9 @@ StatusOr<SourceItem> OpenFileItem(const std::string& path) {
   }
   const auto directory =
       std::make_shared<OpenDirectory>(OpenDirectory{{}, file.parent_path(), std::move(parent)});
-  ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(*directory, file.filename(), attributes));
-  SourceItem item = MakeFileItem(directory, file.filename(), FileAttributes(attributes));
+  ZENITH_ASSIGN_OR_RETURN(const FileAttributes loaded,
+                          LoadFileAttributes(*directory, file.filename(), attributes));
+  SourceItem item = MakeFileItem(directory, file.filename(), loaded);
   const auto content =
       std::make_shared<DirectoryFileContent>(directory, file.filename(), FileVersion(attributes));
   content->KeepOpen();

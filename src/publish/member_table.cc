@@ -4,12 +4,14 @@
 
 #include <cstring>
 
+#include "base/byte_stream.h"
+
 namespace zenith {
 namespace {
 
 constexpr const char* kSetupSql =
     "PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA cache_size = -131072; BEGIN;"
-    "CREATE TABLE members (parent INTEGER, name BLOB, attributes BLOB, target BLOB,"
+    "CREATE TABLE members (parent INTEGER, name BLOB, attributes BLOB, target BLOB, xattrs BLOB,"
     "                      PRIMARY KEY (parent, name)) WITHOUT ROWID;";
 
 // The fixed-size fields of a record. Only this process reads them, so they are stored as in memory.
@@ -25,9 +27,10 @@ struct Attributes {
   bool is_implied;
   bool is_forward_link;
   SpecialKind special_kind;
-  bool has_extended_attributes;
+  bool has_dropped_attributes;
   uint16_t storage_index;
   uint16_t layer_number;
+  uint64_t file_id;
 };
 
 // `bytes` must stay valid until the statement has run.
@@ -49,9 +52,10 @@ MemberRecord DecodeRow(sqlite3_stmt* statement) {
                       .is_implied = attributes.is_implied,
                       .is_forward_link = attributes.is_forward_link,
                       .special_kind = attributes.special_kind,
-                      .has_extended_attributes = attributes.has_extended_attributes,
+                      .has_dropped_attributes = attributes.has_dropped_attributes,
                       .storage_index = attributes.storage_index,
-                      .layer_number = attributes.layer_number};
+                      .layer_number = attributes.layer_number,
+                      .file_id = attributes.file_id};
   Entry& entry = record.entry;
   entry.name = GetColumnBytes(statement, 0);
   entry.type = attributes.type;
@@ -61,6 +65,12 @@ MemberRecord DecodeRow(sqlite3_stmt* statement) {
   entry.mtime = {attributes.mtime_seconds, attributes.mtime_nanoseconds};
   entry.size = attributes.size;
   entry.symlink_target = GetColumnBytes(statement, 2);
+  ExtendedAttributes extended_attributes;
+  for (ByteReader reader(GetColumnBytes(statement, 3)); reader.remaining_size() > 0;) {
+    const std::string_view name = reader.ReadString();
+    extended_attributes.emplace(name, reader.ReadString());
+  }
+  entry.SetAttributes(std::move(extended_attributes));
   return record;
 }
 
@@ -82,15 +92,15 @@ StatusOr<MemberTable> MemberTable::Create() {
     return table.MakeDatabaseError();
   }
   ZENITH_ASSIGN_OR_RETURN(table.put_,
-                          table.PrepareStatement("REPLACE INTO members VALUES (?, ?, ?, ?)"));
+                          table.PrepareStatement("REPLACE INTO members VALUES (?, ?, ?, ?, ?)"));
   ZENITH_ASSIGN_OR_RETURN(
       table.remove_, table.PrepareStatement("DELETE FROM members WHERE parent = ? AND name = ?"));
-  ZENITH_ASSIGN_OR_RETURN(table.find_,
-                          table.PrepareStatement("SELECT name, attributes, target FROM members "
-                                                 "WHERE parent = ? AND name = ?"));
-  ZENITH_ASSIGN_OR_RETURN(table.list_,
-                          table.PrepareStatement("SELECT name, attributes, target FROM members "
-                                                 "WHERE parent = ? AND name > ? ORDER BY name"));
+  ZENITH_ASSIGN_OR_RETURN(
+      table.find_, table.PrepareStatement("SELECT name, attributes, target, xattrs FROM members "
+                                          "WHERE parent = ? AND name = ?"));
+  ZENITH_ASSIGN_OR_RETURN(
+      table.list_, table.PrepareStatement("SELECT name, attributes, target, xattrs FROM members "
+                                          "WHERE parent = ? AND name > ? ORDER BY name"));
   return table;
 }
 
@@ -107,11 +117,18 @@ Status MemberTable::PutRecord(uint64_t parent_id, const MemberRecord& record) {
                                  record.is_implied,
                                  record.is_forward_link,
                                  record.special_kind,
-                                 record.has_extended_attributes,
+                                 record.has_dropped_attributes,
                                  record.storage_index,
-                                 record.layer_number};
+                                 record.layer_number,
+                                 record.file_id};
   BindBytes(put_.get(), 3, {reinterpret_cast<const char*>(&attributes), sizeof(attributes)});
   BindBytes(put_.get(), 4, entry.symlink_target);
+  ByteWriter extended_attributes;
+  for (const auto& [name, value] : entry.GetMetadata().attributes) {
+    extended_attributes.WriteString(name);
+    extended_attributes.WriteString(value);
+  }
+  BindBytes(put_.get(), 5, extended_attributes.bytes());
   return RunStatement(put_, parent_id, entry.name, 1).status();
 }
 

@@ -23,6 +23,7 @@ struct PublishStats : ChangeSummary {
   PathSample skipped_special_files;
   PathSample owner_only_tops;          // Top directories of sources that only their owner can read.
   PathSample dropped_attributes;       // Entries that had extended attributes or ACLs.
+  PathSample separated_hard_links;     // Names that format version 1 stores as separate files.
   PathSample omitted_private_entries;  // Of an image.
 
   // Content before compression. The rest of content_bytes is deduplicated or zero.

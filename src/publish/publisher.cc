@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "base/clock.h"
 #include "catalog/revision_index.h"
@@ -159,6 +160,8 @@ class ChangePreparer {
                         .reader = base_reader_,
                         .key_detector = key_detector_,
                         .exclude_patterns = exclude_patterns_,
+                        .hard_links = hard_links_[&change],
+                        .format_version = draft_.origin().base_manifest().format_version,
                         .path = change.path,
                         .allowed_rules = options_.review.guard.allowed_rules,
                         .transaction_path = change.transaction_path};
@@ -287,6 +290,7 @@ class ChangePreparer {
   const TreeReader& base_reader_;
   const BatchReader batch_reader_;
   ExcludePatterns exclude_patterns_;
+  std::map<const PathChange*, HardLinkTable> hard_links_;
   SourceSurvey survey_;
   StartPackBuilder start_packs_;
 };

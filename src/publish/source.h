@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -22,8 +23,6 @@ class FileContent {
   // Fills `buffer`, which must lie within the size that the entry states. Fails if the file is no
   // longer the one that the entry describes.
   virtual Status Read(uint64_t offset, std::span<char> buffer) const = 0;
-  // Whether a Read at offset 0 has found extended attributes that its SourceItem does not report.
-  virtual bool HasExtendedAttributes() const { return false; }
   // Whether its file system shows that nothing was written from `offset` to its end.
   virtual bool HasUnwrittenEnd(uint64_t /*offset*/) const { return false; }
   // Names the file in messages.
@@ -51,6 +50,9 @@ bool IsSignificantAttribute(std::string_view name);
 
 struct PreparedPiece;
 
+// Equal for the names of one file of a source, and for no other file of it.
+using FileIdentity = std::pair<uint64_t, uint64_t>;
+
 struct SourceItem {
   // True if the entry's children follow, and then an item that ends it.
   bool OpensDirectory() const { return entry.is_directory() && !is_published; }
@@ -60,9 +62,11 @@ struct SourceItem {
   // A directory that an archive has no entry for, so its attributes are defaults.
   bool is_implied = false;
   SpecialKind special_kind = SpecialKind::kNone;  // Unless kNone, `entry` has only a name.
-  bool has_extended_attributes = false;
+  bool has_dropped_attributes = false;            // An ACL, or attributes that `entry` cannot hold.
+  std::optional<FileIdentity> identity;           // Set if the file may have several names.
   // The mode comes from the repository, and is therefore neither checked nor changed.
   bool has_published_mode = false;
+  bool has_published_attributes = false;  // Likewise for its extended attributes.
   // `entry` is complete: it refers to content or children that the repository holds.
   bool is_published = false;
   bool is_excludable = true;                   // Whether --exclude applies to it.

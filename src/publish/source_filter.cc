@@ -82,6 +82,7 @@ class FilteredSource : public Source {
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
     ZENITH_ASSIGN_OR_RETURN(std::optional<SourceItem> item, ReadUncheckedItem());
     ZENITH_RETURN_IF_ERROR(GetRefusal());
+    if (item && item->identity) AssignHardLink(*item);
     return item;
   }
 
@@ -150,6 +151,7 @@ class FilteredSource : public Source {
     while (true) {
       ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, ReadUncheckedItem());
       if (!item) return OkStatus();
+      if (item->identity) filter_.hard_links.AddName(*item->identity, relative_path_);
       visit(relative_path_, *item);
       if (!item->OpensDirectory() || task_count >= 2 * publish_tuning::kSourceWalkThreadCount)
         continue;
@@ -238,9 +240,46 @@ class FilteredSource : public Source {
     if (base != nullptr) ZENITH_RETURN_IF_ERROR(MatchOverlayBase(item, *base));
     if (item.is_implied) ZENITH_RETURN_IF_ERROR(InheritPrivateMode(item));
     if (!item.has_published_mode) ZENITH_RETURN_IF_ERROR(ApplyModePolicy(item));
-    if (item.has_extended_attributes) stats_.dropped_attributes.AddPath(GetPath());
+    ZENITH_RETURN_IF_ERROR(FilterAttributes(item));
     if (item.OpensDirectory())
       levels_.push_back({relative_path_.size(), std::move(base), is_private});
+    return OkStatus();
+  }
+
+  void AssignHardLink(SourceItem& item) {
+    const auto link = filter_.hard_links.FindHardLink(*item.identity, relative_path_);
+    if (filter_.format_version >= kMetadataFormatVersion) {
+      item.entry.SetHardLink(link);
+    } else if (link) {
+      stats_.separated_hard_links.AddPath(GetPath());
+    }
+  }
+
+  Status FilterAttributes(SourceItem& item) {
+    const ExtendedAttributes& attributes = item.entry.GetMetadata().attributes;
+    // Those of a published entry stay, also if a transaction has changed it otherwise.
+    const bool drops_attributes =
+        !attributes.empty() && !item.has_published_attributes &&
+        (filter_.format_version < kMetadataFormatVersion || !filter_.options.keeps_attributes);
+    if (item.has_dropped_attributes || drops_attributes)
+      stats_.dropped_attributes.AddPath(GetPath());
+    if (drops_attributes) {
+      item.entry.SetAttributes({});
+      return OkStatus();
+    }
+    if (const uint64_t size = CountAttributeBytes(attributes); size > kMaxAttributeBytes) {
+      return InvalidArgumentError(
+          "{} has {} bytes of extended attributes, and the limit is {}; nothing was changed; "
+          "remove "
+          "some, or drop all with --no-xattrs",
+          Quote(GetPath()), size, kMaxAttributeBytes);
+    }
+    for (const auto& [name, value] : attributes) {
+      if (!filter_.key_detector.ContainsPrivateKey(value)) continue;
+      return InvalidArgumentError(
+          "attribute {} of {} contains a private key of this repository; remove it", Quote(name),
+          Quote(GetPath()));
+    }
     return OkStatus();
   }
 
@@ -276,6 +315,10 @@ class FilteredSource : public Source {
       }
       CopyPermissions(base, item);
       entry.mtime = base.mtime;
+      item.has_dropped_attributes |=
+          entry.metadata != nullptr && entry.GetMetadata() != base.GetMetadata();
+      entry.metadata = base.metadata;
+      item.has_published_attributes = true;
     } else if (item.is_implied) {
       return FailedPreconditionError("the overlay would write through {}, which is a {}",
                                      Quote(GetPath()), GetTypeName(base));

@@ -10,6 +10,7 @@
 
 #include "catalog/tree_reader.h"
 #include "publish/exclude_patterns.h"
+#include "publish/hard_link_table.h"
 #include "publish/private_key_detector.h"
 #include "publish/publish_stats.h"
 #include "publish/review/guard_rules.h"
@@ -25,6 +26,7 @@ struct FilterOptions {
   bool makes_world_readable = false;
   bool keeps_modes = false;
   bool makes_top_readable = false;  // Like makes_world_readable, for a source's top directory.
+  bool keeps_attributes = true;
   SettingChoices image_settings;
 };
 
@@ -34,6 +36,8 @@ struct SourceFilter {
   const TreeReader& reader;
   const PrivateKeyDetector& key_detector;
   ExcludePatterns& exclude_patterns;
+  HardLinkTable& hard_links;  // CheckSource fills it.
+  uint64_t format_version = 1;
   TreePath path;  // Where the source is published.
   // For an overlay, the published entry at `path`, if any. Its directories keep their attributes.
   EntryPtr overlay_base;

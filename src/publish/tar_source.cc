@@ -75,7 +75,7 @@ Status TarSource::LoadArchive(std::unique_ptr<ArchiveInput> input) {
     renames_directories_ |= member->renames_directories;
     MemberRecord record{.entry = member->entry,
                         .special_kind = member->special_kind,
-                        .has_extended_attributes = member->has_extended_attributes,
+                        .has_dropped_attributes = member->has_dropped_attributes,
                         .storage_index = spool_index};
     Status status;
     if (record.entry.is_file() && record.entry.size > 0) {
@@ -162,8 +162,9 @@ void TarSource::Rewind() {
 SourceItem TarSource::MakeItem(const MemberRecord& record) {
   SourceItem item{.is_implied = record.is_implied,
                   .special_kind = record.special_kind,
-                  .has_extended_attributes = record.has_extended_attributes,
+                  .has_dropped_attributes = record.has_dropped_attributes,
                   .entry = record.entry};
+  if (tree_.MayHaveSeveralNames(record)) item.identity = {0, record.file_id};
   if (record.entry.is_file()) {
     item.content = std::make_shared<MemberContent>(storages_[record.storage_index], record,
                                                    levels_.back().path);

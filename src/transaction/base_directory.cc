@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -170,6 +171,18 @@ StatusOr<uint32_t> BaseDirectory::LoadGroup(const WorkNode& node) {
   if (ShowsRealOwners() || node.has_own_gid || !log_.HasBaseEntry(node)) return node.gid;
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, published_.LoadEntry(GetBasePath(node)));
   return entry->gid;
+}
+
+StatusOr<ExtendedAttributes> BaseDirectory::LoadExtendedAttributes(const WorkNode& node) {
+  if (!log_.HasBaseEntry(node)) return ApplyAttributeChanges(node, {});
+  // The mount tells without the network that an entry has none. It may be unable to show values.
+  const std::string path =
+      fmt::format("/proc/self/fd/{}/{}", root_.get(), GetRelativeBasePath(node));
+  const ssize_t size = llistxattr(path.c_str(), nullptr, 0);
+  if (size < 0) return MakeFileSystemError(errno);
+  if (size == 0) return ApplyAttributeChanges(node, {});
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, published_.LoadEntry(GetBasePath(node)));
+  return ApplyAttributeChanges(node, entry->GetMetadata().attributes);
 }
 
 StatusOr<FileDescriptor> BaseDirectory::OpenEntry(const WorkNode& node) const {

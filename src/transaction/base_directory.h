@@ -39,6 +39,7 @@ class BaseDirectory {
   std::string GetLinkTarget(const WorkNode& link, pid_t thread_id) const;
   // Returns the group that `node` would be published with, even unless ShowsRealOwners.
   StatusOr<uint32_t> LoadGroup(const WorkNode& node);
+  StatusOr<ExtendedAttributes> LoadExtendedAttributes(const WorkNode& node);
   // Opens the base entry of `node` for reading.
   StatusOr<FileDescriptor> OpenEntry(const WorkNode& node) const;
 

@@ -90,8 +90,10 @@ class LogRebaser {
     const Entry& entry = *entries_.at(&node);
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_entry, reader_.LookUpPath(old_root, path));
     if (HasHardLink(node)) {
+      Entry compared = entry;  // Others may have linked to it too.
+      if (old_entry != nullptr) compared.SetHardLink(old_entry->GetMetadata().hard_link);
       ZENITH_ASSIGN_OR_RETURN(const auto difference,
-                              FindContentDifference(reader_, old_entry.get(), &entry));
+                              FindContentDifference(reader_, old_entry.get(), &compared));
       if (difference) changed_link_sources_.AddPath(FormatTreePath(path));
     }
     const uint32_t permissions = node.mode & ALLPERMS;
@@ -170,6 +172,7 @@ class LogRebaser {
     merged.link_count = 1;
     merged.mtime = created.mtime;
     merged.has_own_mtime = true;
+    merged.attribute_changes = created.attribute_changes;
     if (merged.mode != created.mode || HaveConflictingOwners(*entry, created.uid, created.gid)) {
       unseen_paths_.AddPath(FormatTreePath(GetBasePath(merged)));
       merged.mode = created.mode;

@@ -17,8 +17,9 @@ namespace {
 // Every change passes through the kernel, so its caches never become stale.
 constexpr double kCacheSeconds = 86400;
 // The errors that a command gets in a plain directory too. Any other is a storage error.
-constexpr std::array kOrdinaryErrors = {0,     EACCES,       EINVAL,     ENOENT, ENOTEMPTY,
-                                        EROFS, ENAMETOOLONG, EOPNOTSUPP, EXDEV,  EFBIG};
+constexpr std::array kOrdinaryErrors = {0,      EACCES,       EINVAL,     ENOENT, ENOTEMPTY,
+                                        EROFS,  ENAMETOOLONG, EOPNOTSUPP, EXDEV,  EFBIG,
+                                        EEXIST, ENODATA,      ERANGE,     E2BIG};
 constexpr uint32_t kTemporaryFileOpcode = 51;  // FUSE_TMPFILE, since Linux 6.1.
 constexpr std::string_view kTemporaryFileName = "/";
 
@@ -260,6 +261,43 @@ void HandleStatFileSystem(fuse_req_t request, fuse_ino_t /*inode*/) {
   fuse_reply_statfs(request, &statistics);
 }
 
+void ReplyAttributeBytes(fuse_req_t request, const std::string& bytes, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request, bytes.size());
+  } else if (bytes.size() > capacity) {
+    ReplyStatus(request, MakeFileSystemError(ERANGE));
+  } else {
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  }
+}
+
+void HandleGetExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name,
+                                size_t capacity) {
+  if (!IsUserAttribute(name)) return ReplyStatus(request, MakeFileSystemError(EOPNOTSUPP));
+  const auto attributes = GetTree(request).base().LoadExtendedAttributes(GetNode(request, inode));
+  if (!attributes.ok()) return ReplyStatus(request, attributes.status());
+  const auto found = attributes->find(name);
+  if (found == attributes->end()) return ReplyStatus(request, MakeFileSystemError(ENODATA));
+  ReplyAttributeBytes(request, found->second, capacity);
+}
+
+void HandleListExtendedAttributes(fuse_req_t request, fuse_ino_t inode, size_t capacity) {
+  const auto attributes = GetTree(request).base().LoadExtendedAttributes(GetNode(request, inode));
+  if (!attributes.ok()) return ReplyStatus(request, attributes.status());
+  ReplyAttributeBytes(request, FormatAttributeNames(*attributes), capacity);
+}
+
+void HandleSetExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name,
+                                const char* value, size_t size, int flags) {
+  ReplyStatus(request, GetTree(request).SetExtendedAttribute(GetNode(request, inode), name,
+                                                             std::string(value, size), flags));
+}
+
+void HandleRemoveExtendedAttribute(fuse_req_t request, fuse_ino_t inode, const char* name) {
+  ReplyStatus(request, GetTree(request).SetExtendedAttribute(GetNode(request, inode), name,
+                                                             std::nullopt, 0));
+}
+
 constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
                                            .lookup = HandleLookup,
                                            .forget = HandleForget,
@@ -281,6 +319,10 @@ constexpr fuse_lowlevel_ops kOperations = {.init = HandleInit,
                                            .readdir = HandleReadDirectory,
                                            .releasedir = HandleReleaseDirectory,
                                            .statfs = HandleStatFileSystem,
+                                           .setxattr = HandleSetExtendedAttribute,
+                                           .getxattr = HandleGetExtendedAttribute,
+                                           .listxattr = HandleListExtendedAttributes,
+                                           .removexattr = HandleRemoveExtendedAttribute,
                                            .create = HandleCreate,
                                            .fallocate = HandleAllocate};
 

@@ -124,7 +124,7 @@ bool HasWrittenDescendant(const WorkNode& top) {
       if (child == nullptr) continue;
       if (child != directory->FindBaseChild(name) || child->has_own_content ||
           child->has_own_mode || child->has_own_uid || child->has_own_gid ||
-          (child->has_own_mtime && !S_ISDIR(child->mode))) {
+          !child->attribute_changes.empty() || (child->has_own_mtime && !S_ISDIR(child->mode))) {
         return true;
       }
       pending.push_back(child);

@@ -11,7 +11,7 @@
 namespace zenith {
 namespace {
 
-enum class RecordType : uint8_t { kNode = 1, kLinks = 2, kTimedLinks = 3 };
+enum class RecordType : uint8_t { kNode = 1, kLinks = 2, kTimedLinks = 3, kAttribute = 4 };
 
 constexpr uint64_t kRootId = 2;
 constexpr uint64_t kMaxLogBytes = 4 * kGiB;
@@ -53,6 +53,16 @@ std::string EncodeNode(const WorkNode& node) {
   }
   for (const Timestamp time : {node.ctime, node.atime}) WriteTimestamp(record, time);
   if (node.was_hard_linked) record.WriteVarint(1);
+  return record.TakeBytes();
+}
+
+std::string EncodeAttribute(const WorkNode& node, const std::string& name,
+                            const std::optional<std::string>& value) {
+  ByteWriter record;
+  record.WriteVarint(static_cast<uint8_t>(RecordType::kAttribute));
+  record.WriteVarint(node.id);
+  record.WriteString(name);
+  if (value) record.WriteString(*value);
   return record.TakeBytes();
 }
 
@@ -135,6 +145,14 @@ Status WorkLog::SaveNode(WorkNode& node) {
   return OkStatus();
 }
 
+Status WorkLog::SetAttribute(WorkNode& node, const std::string& name,
+                             std::optional<std::string> value) {
+  ZENITH_RETURN_IF_ERROR(SaveNode(node));
+  ZENITH_RETURN_IF_ERROR(AppendRecord(EncodeAttribute(node, name, value)));
+  node.attribute_changes[name] = std::move(value);
+  return OkStatus();
+}
+
 Status WorkLog::SetLinks(std::initializer_list<Link> links, Timestamp time) {
   ByteWriter record;
   record.WriteVarint(static_cast<uint8_t>(RecordType::kTimedLinks));
@@ -157,6 +175,9 @@ Status WorkLog::WriteSnapshot(const std::string& file_name) const {
   links.WriteVarint(static_cast<uint8_t>(RecordType::kLinks));
   for (const auto& [id, node] : nodes_) {
     frames.WriteString(EncodeNode(node));
+    for (const auto& [name, value] : node.attribute_changes) {
+      frames.WriteString(EncodeAttribute(node, name, value));
+    }
     for (const auto& [name, child] : node.children) WriteLink(links, node, name, child);
   }
   frames.WriteString(links.bytes());
@@ -187,7 +208,16 @@ WorkNode* WorkLog::ReadNodeReference(ByteReader& record) {
 }
 
 bool WorkLog::ReplayRecord(ByteReader record) {
-  if (const RecordType type = ReadEnum(record, RecordType::kTimedLinks); type > RecordType::kNode) {
+  const RecordType type = ReadEnum(record, RecordType::kAttribute);
+  if (type == RecordType::kAttribute) {
+    WorkNode* node = ReadNodeReference(record);
+    const std::string name(record.ReadString());
+    if (node == nullptr || !IsUserAttribute(name)) return false;
+    std::optional<std::string>& value = node->attribute_changes[name] = std::nullopt;
+    if (record.remaining_size() > 0) value = record.ReadString();
+    return record.IsFullyConsumed();
+  }
+  if (type > RecordType::kNode) {
     std::optional<Timestamp> time;
     if (type == RecordType::kTimedLinks) time = ReadTimestamp(record);
     std::vector<WorkNode*> linked_nodes;
@@ -231,6 +261,14 @@ bool WorkLog::ReplayRecord(ByteReader record) {
     LinkChild(*base_parent, node.base_name, &node);
   }
   return record.IsFullyConsumed() && (base_parent == nullptr || IsValidName(node.base_name));
+}
+
+ExtendedAttributes ApplyAttributeChanges(const WorkNode& node, ExtendedAttributes attributes) {
+  for (const auto& [name, value] : node.attribute_changes) {
+    attributes.erase(name);
+    if (value) attributes.emplace(name, *value);
+  }
+  return attributes;
 }
 
 bool IsPrivateToGroup(const WorkNode& node) {

@@ -45,6 +45,8 @@ struct WorkNode {
   // the view hid. In a plain directory, `cp -a` or `sed -i` would have preserved that group.
   bool may_have_lost_group = false;
   bool was_hard_linked = false;  // It has had several names at once. Only a replay sets this.
+  // These take precedence over the extended attributes of the base entry. Nullopt removes one.
+  std::map<std::string, std::optional<std::string>> attribute_changes;
   // These take precedence over the children of the base entry. Null hides one of them.
   std::map<std::string, WorkNode*> children;
 
@@ -96,6 +98,8 @@ class WorkLog {
   WorkNode& AddNode();
   // Records the current attributes of `node`.
   Status SaveNode(WorkNode& node);
+  // Applies and records a change of node.attribute_changes.
+  Status SetAttribute(WorkNode& node, const std::string& name, std::optional<std::string> value);
   // Applies and records all of `links`, or none. `time` becomes the mtime of their directories, and
   // the ctime of every node involved.
   Status SetLinks(std::initializer_list<Link> links, Timestamp time = {});
@@ -120,6 +124,9 @@ class WorkLog {
 // Sets or, with a null `child`, removes a name in memory only. See WorkLog::SetLinks for `time`.
 void LinkChild(WorkNode& directory, const std::string& name, WorkNode* child,
                std::optional<Timestamp> time = std::nullopt);
+
+// Returns `attributes`, those of the base entry of `node`, with the changes of `node`.
+ExtendedAttributes ApplyAttributeChanges(const WorkNode& node, ExtendedAttributes attributes);
 
 // True if members of the group of `node` can read or execute it, and other users cannot.
 bool IsPrivateToGroup(const WorkNode& node);

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <set>
 
 #include "catalog/listing_cursor.h"
@@ -30,7 +31,11 @@ class WorkFileContent : public FileContent {
 };
 
 SourceItem MakePublishedItem(const Entry& entry) {
-  return {.has_published_mode = true, .is_published = true, .is_excludable = false, .entry = entry};
+  return {.has_published_mode = true,
+          .has_published_attributes = true,
+          .is_published = true,
+          .is_excludable = false,
+          .entry = entry};
 }
 
 // True if `node` is a published entry that has left its name. Another link of it is a new entry.
@@ -57,6 +62,19 @@ std::set<const WorkNode*> FindNewParentsOfMovedEntries(WorkLog& log) {
     while (node != nullptr && directories.insert(node).second) node = new_parents[node];
   }
   return directories;
+}
+
+// Returns the published `link` of `node` for another name, at `path`, or nullopt if that lies
+// outside its anchor.
+std::optional<HardLink> ExtendHardLink(HardLink link, const WorkNode& node, std::string_view path) {
+  TreePath anchor_path = GetBasePath(node);
+  anchor_path.resize(anchor_path.size() -
+                     std::min<size_t>(link.anchor_distance + 1, anchor_path.size()));
+  const std::string prefix = anchor_path.empty() ? "/" : FormatTreePath(anchor_path) + '/';
+  if (!path.starts_with(prefix)) return std::nullopt;
+  link.anchor_distance = std::ranges::count(path.substr(prefix.size()), '/');
+  link.name_count += std::min(node.link_count - 1, UINT32_MAX - link.name_count);
+  return link;
 }
 
 class WorkSource : public Source {
@@ -88,8 +106,11 @@ class WorkSource : public Source {
       if (!is_new_name) level.base_children.Advance();
       if (child == nullptr) continue;
       const bool is_moved_name = !is_new_name && level.is_moved;
-      ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, level.path + '/' + name));
+      const bool is_base_name = child->base_parent == &level.directory && child->base_name == name;
+      const std::string path = level.path + '/' + name;
+      ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, path));
       item.entry.name = name;
+      if (!item.entry.is_directory()) SetHardLink(*child, path, is_base_name, item);
       // Excluding an existing name or a moved entry would remove a published entry. A moved file
       // with new content can be neither omitted nor published, also if it moved with a directory.
       const bool is_moved = is_moved_name || IsMovedEntry(*child);
@@ -139,13 +160,23 @@ class WorkSource : public Source {
     return MakeItem(*node, path_.empty() ? "" : FormatTreePath(path_));
   }
 
+  // A published link stays as it is at its name, since the log does not hold its other names.
+  static void SetHardLink(const WorkNode& node, const std::string& path, bool is_base_name,
+                          SourceItem& item) {
+    if (const auto link = item.entry.GetMetadata().hard_link; link && !is_base_name) {
+      item.entry.SetHardLink(ExtendHardLink(*link, node, path));
+    }
+    if (!item.entry.is_hard_link() && node.link_count > 1) item.identity = {0, node.id};
+  }
+
   // Also enters a directory that is new or has changed children.
   StatusOr<SourceItem> MakeItem(const WorkNode& node, std::string path) {
     SourceItem item;
     Entry& entry = item.entry;
     const bool is_new = !log_.HasBaseEntry(node);
+    EntryPtr base;
     if (!is_new) {
-      ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, LoadBaseEntry(GetBasePath(node)));
+      ZENITH_ASSIGN_OR_RETURN(base, LoadBaseEntry(GetBasePath(node)));
       item = MakePublishedItem(*base);
     } else if (S_ISDIR(node.mode)) {
       entry = MakeDirectoryEntry("");
@@ -161,6 +192,15 @@ class WorkSource : public Source {
     if (is_new || node.has_own_uid) entry.uid = node.uid;
     if (is_new || node.has_own_gid) entry.gid = node.gid;
     if (is_new || node.has_own_mtime) entry.mtime = node.mtime;
+    if (!node.attribute_changes.empty()) {
+      entry.SetAttributes(ApplyAttributeChanges(node, entry.GetMetadata().attributes));
+      item.has_published_attributes = false;
+    }
+    // The view shows each published name as a file of its own, so a change affects no other.
+    if (entry.is_hard_link() &&
+        (node.has_own_content || !HaveSameAttributesAndContent(*base, entry))) {
+      entry.SetHardLink(std::nullopt);
+    }
     if (node.has_own_content) {
       const std::string content_path = log_.GetContentPath(node);
       ZENITH_ASSIGN_OR_RETURN(const FileInfo info, GetRealFileSystem().GetFileInfo(content_path));

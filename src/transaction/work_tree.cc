@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -197,6 +198,21 @@ Status WorkTree::SetAttributes(WorkNode& node, const AttributeChanges& changes) 
   node.atime = changes.atime.value_or(node.atime);
   node.ctime = GetCurrentTimestamp();
   return log_.SaveNode(node);
+}
+
+Status WorkTree::SetExtendedAttribute(WorkNode& node, const std::string& name,
+                                      std::optional<std::string> value, int flags) {
+  if (!IsUserAttribute(name)) return MakeFileSystemError(EOPNOTSUPP);
+  if (!node.is_writable) return MakeFileSystemError(EROFS);
+  ZENITH_ASSIGN_OR_RETURN(ExtendedAttributes attributes, base_.LoadExtendedAttributes(node));
+  const bool exists = attributes.contains(name);
+  if (exists && (flags & XATTR_CREATE) != 0) return MakeFileSystemError(EEXIST);
+  if (!exists && (!value || (flags & XATTR_REPLACE) != 0)) return MakeFileSystemError(ENODATA);
+  attributes[name] = value.value_or("");
+  if (CountAttributeBytes(attributes) > kMaxAttributeBytes) return MakeFileSystemError(E2BIG);
+  ++activity_.change_count;
+  node.ctime = GetCurrentTimestamp();
+  return log_.SetAttribute(node, name, std::move(value));
 }
 
 Status WorkTree::SetHiddenGroup(WorkNode& node, uint32_t gid, bool sets_owner) {

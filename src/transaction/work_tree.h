@@ -59,6 +59,9 @@ class WorkTree {
   Status RemoveChild(const ChildName& name);
   Status RenameChild(const ChildName& from, const ChildName& to, bool is_exchange);
   Status SetAttributes(WorkNode& node, const AttributeChanges& changes);
+  // Takes the `flags` of setxattr(2). A `value` of nullopt removes the attribute.
+  Status SetExtendedAttribute(WorkNode& node, const std::string& name,
+                              std::optional<std::string> value, int flags);
   // Drops `count` from node.lookup_count.
   void ForgetNode(WorkNode& node, uint64_t count);
   // Completes directory.children.

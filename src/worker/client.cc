@@ -59,6 +59,9 @@ class ClientImpl final : public Client {
   }
   bool MayBePurged(const Hash& object) const { return catalogs_.MayBePurged(object); }
 
+  uint64_t GetFormatVersion() const override {
+    return tracker_.GetManifest()->manifest.format_version;
+  }
   Revision GetAdoptedRevision() const override { return tracker_.GetRevision(); }
   void SetAdoptionCallback(std::function<void(const Revision&)> callback) override {
     tracker_.SetAdoptionCallback(std::move(callback));

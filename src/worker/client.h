@@ -41,6 +41,8 @@ class Client {
   // The newest revision that is verified and durably recorded. Its number decreases only when a key
   // revocation voids the previous one.
   virtual Revision GetAdoptedRevision() const = 0;
+  // Returns the format version of the adopted manifest.
+  virtual uint64_t GetFormatVersion() const { return kNewestFormatVersion; }
 
   // `callback` runs after each adoption, in order, and must not block or call Refresh. Replacing it
   // waits for a running call.

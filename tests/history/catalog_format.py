@@ -68,6 +68,8 @@ class Entry:
     pages: tuple[tuple[Reference, int], ...] = ()
     target: bytes = b""
     listing: Listing = field(default_factory=Listing)
+    hard_link: tuple[int, ...] = ()
+    attributes: tuple[tuple[bytes, bytes], ...] = ()
 
 
 def decompress(stored: bytes, content_size: int) -> bytes:
@@ -118,7 +120,8 @@ class Decoder:
     def __init__(self, data: bytes, magic: bytes) -> None:
         container = Column(data)
         require(container.read_bytes(4) == magic, f"the magic is not {magic!r}")
-        require(container.read_varint() == 1, "the container version is not 1")
+        self._version = container.read_varint()
+        require(self._version in (1, 2), "the container version is neither 1 nor 2")
         self._columns = []
         for _ in range(COLUMN_COUNT):
             size = container.read_varint()
@@ -173,6 +176,14 @@ class Decoder:
         self._mtime_nanoseconds += self._times.read_svarint()
         seconds = (self._mtime_seconds + 2**63) % 2**64 - 2**63
         entry = Entry(name, kind, mode, uid, gid, seconds * 10**9 + self._mtime_nanoseconds)
+        flags = self._structure.read_varint() if self._version == 2 else 0
+        if flags & 1:
+            entry.hard_link = (self._structure.read_varint(), self._structure.read_varint(),
+                               self._sizes.read_varint())
+        if flags & 2:
+            entry.attributes = tuple(
+                (self._text.read_text(), self._text.read_bytes(self._sizes.read_varint()))
+                for _ in range(self._structure.read_varint()))
         if kind == DIRECTORY:
             entry.listing = self._read_listing()
         elif kind == SYMLINK:

@@ -73,11 +73,11 @@ class Deployment(contextlib.ExitStack):
     def list_links(self, name: str) -> list[Link]:
         return [link for link in self.links if name == link.callee or name in link.callers]
 
-    def create_nodes(self) -> None:
+    def create_nodes(self, format_version: int = 2) -> None:
         origin = self._add_node("origin", "origin")
         replicas = [self._add_node(f"replica-{index}", "replica") for index in range(REPLICA_COUNT)]
         run_zenith("init", origin.data_directory, "--name", "history", "--keys", self.keys,
-                   "--lifetime", f"{LIFETIME_S}s")
+                   "--lifetime", f"{LIFETIME_S}s", "--format-version", format_version)
         run_zenith("key", "generate", self.keys / SIGNING_KEY_FILES[1])
         self.origin_url = self.add_links(["publisher"], [origin], 0.0)[0].url
         self._set_server_arguments(

@@ -92,7 +92,7 @@ class Driver:
 
     def _start_cluster(self) -> None:
         deployment = self._deployment
-        deployment.create_nodes()
+        deployment.create_nodes(format_version=1 if self._options.old_binary else 2)
         self._publishers = [
             AreaPublisher(deployment.origin_url, deployment.keys / "publisher.key", area,
                           self._directory / "sources" / str(area), self._log)

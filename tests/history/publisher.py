@@ -1,5 +1,6 @@
 """Publishes successive versions of one area and records each outcome."""
 
+import contextlib
 import filecmp
 import json
 import os
@@ -43,6 +44,8 @@ def write_tree(directory: Path, old_tree: model.Tree, new_tree: model.Tree) -> N
             path.mkdir(parents=True, exist_ok=True)
         else:
             path.write_bytes(model.generate_content(node))
+            with contextlib.suppress(OSError):  # A tmpfs has no user attributes before Linux 6.6.
+                os.setxattr(path, "user.label", node.label.encode())
         path.chmod(node.mode)
     for name in changed:
         mtime_ns = new_tree[name].mtime_ns

@@ -22,7 +22,9 @@ class SignedText:
         require(_SIGNATURE_MARKER in data, f"a {kind} has no signature")
         self.signed_bytes = data[:data.index(_SIGNATURE_MARKER) + 1]
         self._lines = [line.split(" ") for line in data.decode()[:-1].split("\n")]
-        require(self._lines[0] == [kind, "1"], f"the first line is not '{kind} 1'")
+        versions = ("1", "2") if kind == "zenith-manifest" else ("1",)
+        require(any(self._lines[0] == [kind, version] for version in versions),
+                f"the first line is not '{kind}' and one of {versions}")
 
     def list_values(self, key: str) -> list[list[str]]:
         return [line[1:] for line in self._lines if line[0] == key]

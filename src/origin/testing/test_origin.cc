@@ -69,8 +69,10 @@ ObjectRef TestUpload::AddObject(UploadObject::Kind kind, std::string bytes) {
 void OriginTest::SetUp() {
   options_.directory = directory_.GetPath("origin");
   options_.signing_key_paths = {directory_.GetPath("keys/signing.key")};
-  ASSERT_OK(
-      InitializeRepository(file_system_, {options_.directory, "test", directory_.GetPath("keys")}));
+  ASSERT_OK(InitializeRepository(file_system_, {.directory = options_.directory,
+                                                .repository_name = "test",
+                                                .key_directory = directory_.GetPath("keys"),
+                                                .format_version = 1}));
   // Unlike 127.0.0.1, no other test binds this address, so the port stays free during a restart.
   const std::string random = GenerateRandomBytes(2);
   options_.listen_address.host =

@@ -19,7 +19,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       device_number_(state->device_number),
       inode_limit_(options_.max_inode_count),
       context_(client, options_.variants, Channel(device_descriptor, options_.clone_descriptor),
-               &state->nodes, first_revision, options_.max_inode_count),
+               &state->nodes, first_revision, options_.max_inode_count, options_.serves_attributes),
       walks_(&context_, options_.allows_other_users, options_.may_have_anonymous_callers,
              [this] { return loop_.ListPendingRequests(); }),
       switcher_(&context_, &walks_, device_number_),

@@ -23,6 +23,7 @@ struct MountServerOptions {
   // See ParseDevicePath. Nothing can be mounted over it, so its live tree is the job's pinned tree,
   // and never switches. Its options lack `ro` and `default_permissions`.
   bool is_external_mount = false;
+  bool serves_attributes = true;  // See TryAnswerAttributeRequest.
   VariantLinks variants;
   PreloadOptions preload;
   Duration max_poll_time = std::chrono::microseconds(100);  // See PollPolicy.

@@ -10,6 +10,7 @@
 #include "pin/overlay_probe.h"
 #include "worker/daemon/control_message.h"
 #include "worker/fuse/request_timeout.h"
+#include "worker/vfs/extended_attributes.h"
 #include "worker/vfs/file_reader.h"
 #include "worker/vfs/sparse_file.h"
 #include "worker/vfs/tuning.h"
@@ -61,6 +62,7 @@ void CountRequest(uint32_t opcode) {
       {FUSE_LOOKUP, get_counter("lookup")},     {FUSE_GETATTR, get_counter("getattr")},
       {FUSE_READLINK, get_counter("readlink")}, {FUSE_READ, get_counter("read")},
       {FUSE_READDIR, get_counter("readdir")},   {FUSE_READDIRPLUS, get_counter("readdirplus")},
+      {FUSE_GETXATTR, get_counter("xattr")},    {FUSE_LISTXATTR, get_counter("xattr")},
       {FUSE_IOCTL, get_counter("ioctl")},       {0, get_counter("other")}};
   const auto found = kCounters.find(opcode);
   (found != kCounters.end() ? found->second : kCounters.at(0))->Increment();
@@ -159,12 +161,9 @@ bool RequestDispatcher::HandleWithoutNode(const Request& request) {
     case FUSE_STATFS:
     case FUSE_LSEEK:
       return false;
-    case FUSE_LISTXATTR: {
-      const fuse_getxattr_out list_size = {};
-      const bool is_size_query = request.GetArgument<fuse_getxattr_in>().size == 0;
-      context_.channel().SendReply(request, is_size_query ? GetStructureBytes(list_size) : "");
-      return true;
-    }
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+      return TryAnswerAttributeRequest(context_, request);
     case FUSE_IOCTL:
       if (request.GetArgument<fuse_ioctl_in>().cmd == kControlIoctl) return false;
       context_.channel().SendError(request, ENOTTY);
@@ -239,6 +238,9 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
       return UseFileEntry(context_, node, call, [&](const EntryPtr& file, const Revision&) {
         return SendSeekReply(context_.channel(), request, call.reader(), *file);
       });
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+      return AnswerAttributeRequest(context_, request, node, call);
     case FUSE_STATFS:
       return GetFileSystemStatistics(request, node, call);
     case FUSE_IOCTL:

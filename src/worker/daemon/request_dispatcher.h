@@ -10,7 +10,7 @@
 
 namespace zenith {
 
-// Implements the FUSE operations of a read-only file system. It has no opendir, flush or getxattr,
+// Implements the FUSE operations of a read-only file system. It has no opendir or flush,
 // and normally no open, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher final : public RequestHandler {
  public:

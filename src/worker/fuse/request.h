@@ -35,8 +35,9 @@ class Request {
   }
 
   // Returns the NUL-terminated name that follows the header.
-  std::string_view GetName() const {
-    const std::span<const char> rest = bytes_.subspan(sizeof(header_));
+  std::string_view GetName(size_t offset = 0) const {
+    const std::span<const char> rest =
+        bytes_.subspan(std::min(sizeof(header_) + offset, bytes_.size()));
     return {rest.data(), strnlen(rest.data(), rest.size())};
   }
 

@@ -105,10 +105,11 @@ NodeId InodeTable::FindNode(const NodeKey& key) const {
   return graph_.FindNode(key);
 }
 
-uint64_t InodeTable::FindInodeNumber(const NodeKey& key) const {
+uint64_t InodeTable::FindInodeNumber(const NodeKey& key, bool is_hard_link) const {
   const MutexLock lock(mutex_);
   const NodeId id = graph_.FindNode(key);
-  return id == 0 ? ComputeInodeNumber(key) : graph_.GetInodeNumber(id);
+  if (id != 0) return graph_.GetInodeNumber(id);
+  return is_hard_link ? graph_.FindSharedInodeNumber(key) : ComputeInodeNumber(key);
 }
 
 size_t InodeTable::GetNodeCount() const {
@@ -127,8 +128,8 @@ size_t InodeTable::GetNegativeCount() const {
 }
 
 LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, NodeKind kind,
-                                   const NodeKey& key, bool is_regular_file,
-                                   uint32_t layout_digest) {
+                                   const NodeKey& key, bool is_regular_file, uint32_t layout_digest,
+                                   bool is_hard_link) {
   const MutexLock lock(mutex_);
   const bool is_cacheable = IsCacheable(parent);
   NodeRecord initial = {};
@@ -139,6 +140,7 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   if (kind == NodeKind::kFile) {
     initial.layout_digest = layout_digest;
     initial.sent_page_count = 0;
+    if (is_hard_link) initial.numbering = InodeNumbering::kFirstShared;
   } else {
     initial.listing_version = parent.is_live() ? storage_.sequence : 0;
   }

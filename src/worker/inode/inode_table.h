@@ -87,7 +87,7 @@ class InodeTable {
   // Like GetNode, for a node that may have been freed.
   std::optional<Node> GetNodeByKey(const NodeKey& key) const;
   // Returns the inode number of the node with `key`, or the one that it will most likely get.
-  uint64_t FindInodeNumber(const NodeKey& key) const;
+  uint64_t FindInodeNumber(const NodeKey& key, bool is_hard_link = false) const;
   size_t GetNodeCount() const;
   // Like GetNodeCount, but nodes with long names count as several.
   size_t GetWeightedNodeCount() const;
@@ -96,7 +96,7 @@ class InodeTable {
   // Counts one lookup of the child `name`. The ID is 0 if the table is full.
   LookupResult AddLookup(const Node& parent, std::string_view name, NodeKind kind,
                          const NodeKey& key, bool is_regular_file = false,
-                         uint32_t layout_digest = 0);
+                         uint32_t layout_digest = 0, bool is_hard_link = false);
   // False for two unresolved numbers above 2^63, whose keys are those of the root and a variable.
   static bool HasRevisionKey(const Revision& revision);
   // Counts one lookup of the root of a pinned tree. `revision` may be unresolved, and must satisfy

@@ -52,6 +52,33 @@ TEST_F(InodeTableTest, LayoutDigestIsUnknownOnceTwoLookupsDiffer) {
   EXPECT_EQ(look_up_file(3), 0);
 }
 
+TEST_F(InodeTableTest, HardLinksShareANumberThatNoOtherInodeHas) {
+  const auto look_up = [](InodeTable& table, const NodeKey& key, bool is_hard_link) {
+    return table.AddLookup(table.GetNode(kRootNodeId), std::to_string(key[0]), NodeKind::kFile, key,
+                           /*is_regular_file=*/true, /*layout_digest=*/1, is_hard_link);
+  };
+  const auto make_colliding_key = [](uint64_t number) {
+    return NodeKey{number - NodeStorage::kMaxWordCount, 0};
+  };
+  uint64_t shared_number = 0;
+  {
+    InodeTable table = OpenTable();
+    const uint64_t preferred_number = table.FindInodeNumber({1, 7}, /*is_hard_link=*/true);
+    const LookupResult other = look_up(table, make_colliding_key(preferred_number), false);
+    ASSERT_EQ(other.inode_number, preferred_number);
+    const LookupResult first = look_up(table, {1, 7}, true);
+    shared_number = first.inode_number;
+    EXPECT_NE(shared_number, preferred_number);
+    EXPECT_LE(shared_number, UINT32_MAX);
+    table.ForgetLookups(other.id, 1);
+    EXPECT_EQ(look_up(table, {2, 7}, true).inode_number, shared_number);
+    table.ForgetLookups(first.id, 1);
+  }
+  InodeTable table = OpenTable();
+  EXPECT_EQ(table.FindInodeNumber({3, 7}, /*is_hard_link=*/true), shared_number);
+  EXPECT_NE(look_up(table, make_colliding_key(shared_number), false).inode_number, shared_number);
+}
+
 TEST_F(InodeTableTest, RootKeepsItsNodeWhetherOrNotALookupIsResolved) {
   const NodeId id = OpenTable().AddRevisionLookup({.number = 5});
   InodeTable table = OpenTable();

@@ -7,6 +7,15 @@
 #include <utility>
 
 namespace zenith {
+namespace {
+
+bool IsShared(InodeNumbering numbering) { return numbering >= InodeNumbering::kFirstShared; }
+
+uint32_t ComputeSharedInodeNumber(const NodeKey& key, InodeNumbering numbering) {
+  return ComputeInodeNumber({MixBits(key[1] + static_cast<uint8_t>(numbering))});
+}
+
+}  // namespace
 
 NodeGraph::NodeGraph(NodeStorage* storage)
     : allocator_(storage), ids_by_key_(0, KeyTraits{&allocator_}, KeyTraits{&allocator_}) {
@@ -31,7 +40,35 @@ NodeGraph::NodeGraph(NodeStorage* storage)
 uint64_t NodeGraph::GetInodeNumber(NodeId id) const {
   const NodeRecord& record = GetRecord(id);
   if (record.numbering == InodeNumbering::kHashed) return ComputeInodeNumber(record.key);
+  if (IsShared(record.numbering)) return ComputeSharedInodeNumber(record.key, record.numbering);
   return record.numbering == InodeNumbering::kNodeId ? id : record.key[0];
+}
+
+uint64_t NodeGraph::FindSharedInodeNumber(const NodeKey& key) const {
+  return ComputeSharedInodeNumber(key, ChooseSharedNumbering(key));
+}
+
+bool NodeGraph::IsInodeNumberUsed(uint32_t number) const {
+  return ids_by_key_.contains(HashedInodeNumber{number}) || shared_inode_numbers_.contains(number);
+}
+
+InodeNumbering NodeGraph::ChooseSharedNumbering(const NodeKey& key) const {
+  if (const auto found = link_groups_.find(key[1]); found != link_groups_.end()) {
+    return found->second.numbering;
+  }
+  // A full table uses under 4% of the numbers, so the limit is never reached.
+  auto value = static_cast<uint8_t>(InodeNumbering::kFirstShared);
+  while (value < UINT8_MAX &&
+         IsInodeNumberUsed(ComputeSharedInodeNumber(key, InodeNumbering{value}))) {
+    ++value;
+  }
+  return InodeNumbering{value};
+}
+
+void NodeGraph::RemoveFromLinkGroup(const NodeRecord& record) {
+  if (--link_groups_.at(record.key[1]).node_count > 0) return;
+  link_groups_.erase(record.key[1]);
+  shared_inode_numbers_.erase(ComputeSharedInodeNumber(record.key, record.numbering));
 }
 
 std::string NodeGraph::BuildPath(NodeId id) const {
@@ -70,8 +107,12 @@ NodeId NodeGraph::FindNode(const NodeKey& key) const {
 
 NodeId NodeGraph::FindOrAddNode(NodeRecord record, std::string_view name) {
   if (const NodeId id = FindNode(record.key)) return GetRecord(id).kind == record.kind ? id : 0;
-  const bool is_collision = ids_by_key_.contains(HashedInodeNumber{ComputeInodeNumber(record.key)});
-  record.numbering = is_collision ? InodeNumbering::kNodeId : InodeNumbering::kHashed;
+  if (IsShared(record.numbering)) {
+    record.numbering = ChooseSharedNumbering(record.key);
+  } else {
+    const bool is_collision = IsInodeNumberUsed(ComputeInodeNumber(record.key));
+    record.numbering = is_collision ? InodeNumbering::kNodeId : InodeNumbering::kHashed;
+  }
   const NodeId id = allocator_.AllocateRecord(record, name);
   if (id != 0) IndexNode(id);
   return id;
@@ -129,6 +170,7 @@ void NodeGraph::FreeIfUnused(NodeId id) {
       has_freed_path_node_ |= parent.kind == NodeKind::kDirectory && parent.revision_id == 0;
     }
     if (record.kind == NodeKind::kRevision) revision_ids_.erase(id);
+    if (IsShared(record.numbering)) RemoveFromLinkGroup(record);
     ids_by_key_.erase(id);
     record_bytes_ -= record.word_count * sizeof(uint64_t);
     DetachFromParent(id);
@@ -152,6 +194,10 @@ bool NodeGraph::FreeDeferredNodes(size_t max_count) {
 void NodeGraph::IndexNode(NodeId id) {
   const NodeRecord& record = GetRecord(id);
   ids_by_key_.insert(id);
+  if (IsShared(record.numbering)) {
+    ++link_groups_.try_emplace(record.key[1], LinkGroup{record.numbering}).first->second.node_count;
+    shared_inode_numbers_.insert(ComputeSharedInodeNumber(record.key, record.numbering));
+  }
   record_bytes_ += record.word_count * sizeof(uint64_t);
   AttachToParent(id);
   if (record.revision_id != 0) ++GetRecord(record.revision_id).reference_count;

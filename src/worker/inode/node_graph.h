@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -24,6 +25,8 @@ class NodeGraph {
   NodeRecord& GetRecord(NodeId id) const { return allocator_.GetRecord(id); }
   bool HasFreeRecord(size_t name_size) const { return allocator_.HasFreeRecord(name_size); }
   uint64_t GetInodeNumber(NodeId id) const;
+  // Returns the number that a new hard link with `key` would get.
+  uint64_t FindSharedInodeNumber(const NodeKey& key) const;
   // Returns the path from the root of the node's tree, without a leading slash.
   std::string BuildPath(NodeId id) const;
   std::vector<NodeId> ListChildren(NodeId id) const;
@@ -32,7 +35,8 @@ class NodeGraph {
   // Returns 0 if there is no such node.
   NodeId FindNode(const NodeKey& key) const;
   // Returns the node with the key of `record`, which is added if there is none. Returns 0 if the
-  // storage is full, or a node of another kind has that key.
+  // storage is full, or a node of another kind has that key. Give a hard link the numbering
+  // kFirstShared.
   NodeId FindOrAddNode(NodeRecord record, std::string_view name);
   void SetParent(NodeId id, NodeId parent_id);
   void SetRevision(NodeId id, NodeId revision_id);
@@ -77,6 +81,15 @@ class NodeGraph {
     const NodeAllocator* allocator;
   };
 
+  // The known names of one hard-linked file.
+  struct LinkGroup {
+    InodeNumbering numbering;
+    uint32_t node_count = 0;
+  };
+
+  bool IsInodeNumberUsed(uint32_t number) const;
+  InodeNumbering ChooseSharedNumbering(const NodeKey& key) const;
+  void RemoveFromLinkGroup(const NodeRecord& record);
   void IndexNode(NodeId id);
   void AttachToParent(NodeId id);
   void DetachFromParent(NodeId id);
@@ -84,6 +97,8 @@ class NodeGraph {
   NodeAllocator allocator_;
   absl::flat_hash_set<NodeId, KeyTraits, KeyTraits> ids_by_key_;
   absl::flat_hash_set<NodeId> revision_ids_;
+  absl::flat_hash_map<uint64_t, LinkGroup> link_groups_;  // By the second word of the key.
+  absl::flat_hash_set<uint32_t> shared_inode_numbers_;
   size_t record_bytes_ = 0;
   size_t negative_count_ = 0;
   bool frees_deferred_ = false;

@@ -37,6 +37,10 @@ enum class InodeNumbering : uint8_t {
   kKey,     // The first word of the key: the root, and nodes from before a reload.
   kHashed,  // ComputeInodeNumber, which stays the same when the kernel drops the inode.
   kNodeId,  // Another node had the hashed number.
+  // A hard link. The second word of its key is that of the other names, and gives their number. The
+  // value kFirstShared + N uses the N-th hash of that word, because other inodes had the earlier
+  // ones.
+  kFirstShared,
 };
 
 // Followed by `name_size` bytes of name. Each field is updated by a single store, and every state

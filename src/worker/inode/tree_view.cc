@@ -30,6 +30,36 @@ ByteWriter StartKey(NodeKind kind, std::string_view path) {
   return writer;
 }
 
+ByteWriter StartFileKey(std::string_view path, const Entry& entry) {
+  ByteWriter writer = StartKey(NodeKind::kFile, path);
+  for (const uint64_t field :
+       {uint64_t{entry.is_symlink()}, uint64_t{entry.mode}, uint64_t{entry.uid},
+        uint64_t{entry.gid}, static_cast<uint64_t>(entry.mtime.seconds),
+        uint64_t{entry.mtime.nanoseconds}, entry.size}) {
+    writer.WriteVarint(field);
+  }
+  writer.WriteBytes(entry.is_symlink() ? std::string_view(entry.symlink_target)
+                                       : entry.content_hash.AsBytes());
+  if (entry.metadata == nullptr) return writer;
+  writer.WriteVarint(0);  // No symlink target has this byte.
+  writer.WriteVarint(entry.metadata->attributes.size());
+  for (const auto& [name, value] : entry.metadata->attributes) {
+    writer.WriteString(name);
+    writer.WriteString(value);
+  }
+  return writer;
+}
+
+// After a copy to a shorter path, the anchor may be the root.
+std::string_view GetAnchorPath(std::string_view path, uint32_t anchor_distance) {
+  for (uint32_t distance = 0; distance <= anchor_distance; ++distance) {
+    const size_t separator = path.rfind('/');
+    if (separator == std::string_view::npos) return "";
+    path = path.substr(0, separator);
+  }
+  return path;
+}
+
 NodeKey FinishKey(const ByteWriter& writer) {
   NodeKey key;
   std::memcpy(key.data(), ComputeHash(writer.bytes()).bytes.data(), sizeof(key));
@@ -117,16 +147,16 @@ std::string FormatRevisionFile(const Revision& revision) {
 }
 
 NodeKey ComputeFileKey(std::string_view path, const Entry& entry) {
-  ByteWriter writer = StartKey(NodeKind::kFile, path);
+  ByteWriter writer = StartFileKey(path, entry);
+  const std::optional<HardLink>& link = entry.GetMetadata().hard_link;
+  if (!link) return FinishKey(writer);
   for (const uint64_t field :
-       {uint64_t{entry.is_symlink()}, uint64_t{entry.mode}, uint64_t{entry.uid},
-        uint64_t{entry.gid}, static_cast<uint64_t>(entry.mtime.seconds),
-        uint64_t{entry.mtime.nanoseconds}, entry.size}) {
+       {uint64_t{link->anchor_distance}, uint64_t{link->name_count}, link->id}) {
     writer.WriteVarint(field);
   }
-  writer.WriteBytes(entry.is_symlink() ? std::string_view(entry.symlink_target)
-                                       : entry.content_hash.AsBytes());
-  return FinishKey(writer);
+  ByteWriter shared_writer = StartFileKey(GetAnchorPath(path, link->anchor_distance), entry);
+  shared_writer.WriteVarint(link->id);
+  return {FinishKey(writer)[0], FinishKey(shared_writer)[1]};
 }
 
 NodeKey ComputeDirectoryKey(std::string_view path, const Revision& revision, bool is_live) {

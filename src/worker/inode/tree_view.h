@@ -58,6 +58,7 @@ std::string FormatRevisionFile(const Revision& revision);
 
 // A file or symbolic link is one inode per path, content and metadata, in all revisions. A
 // directory is one inode per path in the live tree, and one per path in each pinned revision.
+// The names of a hard-linked file are separate inodes too, but share the second word of the key.
 NodeKey ComputeFileKey(std::string_view path, const Entry& entry);
 NodeKey ComputeDirectoryKey(std::string_view path, const Revision& revision, bool is_live);
 NodeKey ComputeNegativeKey(std::string_view path);

@@ -53,7 +53,8 @@ fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, uint64_t in
   attributes.atimensec = attributes.mtimensec = attributes.ctimensec = entry.mtime.nanoseconds;
   attributes.mode = GetFileType(entry) | entry.mode;
   // For a directory, 1 tells `find` that the number of subdirectories is unknown.
-  attributes.nlink = 1;
+  const std::optional<HardLink>& link = entry.GetMetadata().hard_link;
+  attributes.nlink = link ? link->name_count : 1;
   attributes.uid = user_ids_.MapId(entry.uid);
   attributes.gid = group_ids_.MapId(entry.gid);
   attributes.blksize = kBlockBytes;

@@ -96,8 +96,9 @@ Status AddEntries(const MountContext& context, const Node& node, const Entry& di
     const NodeKey key = ComputeChildKey(node, entry);
     const fuse_entry_out lookup =
         walks != nullptr ? walks->AddEntryLookup(node, entry, key) : fuse_entry_out{};
-    const uint64_t inode_number =
-        lookup.nodeid != 0 ? lookup.attr.ino : context.table().FindInodeNumber(key);
+    const uint64_t inode_number = lookup.nodeid != 0
+                                      ? lookup.attr.ino
+                                      : context.table().FindInodeNumber(key, entry.is_hard_link());
     reply.AddEntry(entry.name, inode_number, GetFileType(entry), lookup);
     return true;
   });

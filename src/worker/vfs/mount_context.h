@@ -18,8 +18,9 @@ class MountContext {
  public:
   // `nodes`, `first_revision` and `max_inode_count` are for the InodeTable.
   MountContext(Client* client, VariantLinks variants, Channel channel, NodeStorage* nodes,
-               const Revision& first_revision, size_t max_inode_count)
+               const Revision& first_revision, size_t max_inode_count, bool serves_attributes)
       : client_(*client),
+        serves_attributes_(serves_attributes),
         variants_(std::move(variants)),
         channel_(channel),
         table_(nodes, first_revision, max_inode_count) {}
@@ -60,6 +61,7 @@ class MountContext {
   }
 
   Client& client() const { return client_; }
+  bool serves_attributes() const { return serves_attributes_; }
   const VariantLinks& variants() const { return variants_; }
   const Channel& channel() const { return channel_; }
   InodeTable& table() { return table_; }
@@ -71,6 +73,7 @@ class MountContext {
 
  private:
   Client& client_;
+  const bool serves_attributes_;
   const VariantLinks variants_;
   const Channel channel_;
   InodeTable table_;

@@ -83,8 +83,9 @@ WalkGuard::EntryChanges WalkGuard::FindChildChanges(const Node& parent, std::str
 fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
                                     const EntryChanges& changes) {
   const NodeKind kind = entry.is_directory() ? NodeKind::kDirectory : NodeKind::kFile;
-  LookupResult result = context_.table().AddLookup(parent, entry.name, kind, key, entry.is_file(),
-                                                   ComputeLayoutDigest(entry));
+  LookupResult result =
+      context_.table().AddLookup(parent, entry.name, kind, key, entry.is_file(),
+                                 ComputeLayoutDigest(entry), entry.is_hard_link());
   if (!entry.is_directory()) {
     result.may_cache_entry &= changes.inode_sequence == 0 &&
                               (may_cache_links_ || !entry.is_symlink() || !parent.is_live());

@@ -1,0 +1,49 @@
+# Hard links, extended attributes and format version 2
+
+## Problem
+
+A library with two hard-linked names was loaded twice, so a counter in it returned 1 and 1 instead of 1 and 2. `rsync -aX` failed a transaction.
+Workers are upgraded last, so an existing repository must not change its format unasked.
+
+## Versions
+
+The version is in the manifest's first line. A new key would be ignored by released readers, which would then adopt a revision and give `EIO` for
+some directories. All four releases refuse the unknown first line, keep their revision, start jobs on it, and report the cause.
+
+A catalog has version 2 only if it holds metadata. So the editors need not know the repository's version, equal trees keep equal catalogs across the
+upgrade, and the origin checks one number in each uploaded catalog. Deltas against an earlier release needed no format change.
+
+## Link identity
+
+Catalogs hold no paths, so that a subtree can be reused anywhere. These were considered; only the last was built.
+
+| Identity | Fault |
+|---|---|
+| A random number | An unchanged republish rewrites every catalog with a link. |
+| Equal content and mtime, with a flag | Links two separate files of a reproducible build, and all copies of a release. |
+| The first name's path in the repository | `zenith cp` links the copy to the original. |
+| A hash of the first name's path from the lowest common directory, and the distance to that | Needs all names before the first is written. |
+
+The publisher already walks each source once to check it, and collects the names there. That also leaves out the links into a package cache outside
+the source, which most files of a conda prefix have.
+
+`st_nlink` is not corrected when one name goes, because that needs a search of the anchor's subtree under the commit lock.
+
+## One inode number, but separate inodes
+
+A mount's node has one parent and name, and a switch invalidates the dentry by those. A node with several names needs a list in shared memory, and so a
+new layout that no running mount could reload into. FUSE lets `st_ino` differ from the node ID, and the loader, `tar` and `du` compare only `st_ino`. So
+each name keeps its node, and half of its key selects a shared 32-bit number. On a collision the whole group takes the next hash. The cost is what it
+was: each name has its own page cache.
+
+A first design shared the half of the key by which the table is hashed. It was dropped unbuilt: 65,000 names would share one bucket.
+
+## Attributes without requests
+
+The kernel caches no attribute of a FUSE file, and after one `ENOSYS` never asks again. From its source, it asks by itself for `security.capability` in
+`execve` unless the mount is `nosuid`, which Zenith's are, and in every audited path lookup; and overlayfs asks its lower layers. The last two were
+not measured. A mount of version 1 therefore still answers `ENOSYS`, and `--no-xattrs` does so for version 2. Answering `ENOSYS` until the tree has an
+attribute was rejected: one `ls -l` would hide all later attributes from that mount.
+
+`FUSE_POSIX_ACL` would let the kernel cache absent ACLs, but costs a request for each cold inode. Other namespaces get `EOPNOTSUPP` instead, which `ls`
+remembers for the device.

@@ -1,0 +1,71 @@
+#include "worker/vfs/extended_attributes.h"
+
+#include <cerrno>
+
+#include "worker/vfs/file_reader.h"
+
+namespace zenith {
+namespace {
+
+bool IsListRequest(const Request& request) { return request.header().opcode == FUSE_LISTXATTR; }
+
+std::string_view GetAttributeName(const Request& request) {
+  return request.GetName(sizeof(fuse_getxattr_in));
+}
+
+void SendValue(const Channel& channel, const Request& request, std::string_view value) {
+  const uint32_t capacity = request.GetArgument<fuse_getxattr_in>().size;
+  if (capacity == 0) {
+    const fuse_getxattr_out reply = {.size = static_cast<uint32_t>(value.size())};
+    channel.SendReply(request, GetStructureBytes(reply));
+  } else if (value.size() > capacity) {
+    channel.SendError(request, ERANGE);
+  } else {
+    channel.SendReply(request, value);
+  }
+}
+
+void SendAttributes(const Channel& channel, const Request& request, const Entry& entry) {
+  const ExtendedAttributes& attributes = entry.GetMetadata().attributes;
+  if (IsListRequest(request)) return SendValue(channel, request, FormatAttributeNames(attributes));
+  const auto found = attributes.find(GetAttributeName(request));
+  if (found == attributes.end()) return channel.SendError(request, ENODATA);
+  SendValue(channel, request, found->second);
+}
+
+}  // namespace
+
+bool TryAnswerAttributeRequest(const MountContext& context, const Request& request) {
+  const Channel& channel = context.channel();
+  if (!context.serves_attributes() ||
+      context.client().GetFormatVersion() < kMetadataFormatVersion) {
+    IsListRequest(request) ? SendValue(channel, request, "") : channel.SendError(request, ENOSYS);
+    return true;
+  }
+  if (IsListRequest(request) || GetAttributeName(request).starts_with(kUserAttributePrefix)) {
+    return false;
+  }
+  // Unlike after ENODATA, `ls -l` then asks for no other file's ACL or label.
+  channel.SendError(request, EOPNOTSUPP);
+  return true;
+}
+
+Status AnswerAttributeRequest(MountContext& context, const Request& request, const Node& node,
+                              RequestContext& call) {
+  if (node.kind == NodeKind::kFile) {
+    return UseFileEntry(context, node, call, [&](const EntryPtr& entry, const Revision&) {
+      SendAttributes(context.channel(), request, *entry);
+      return OkStatus();
+    });
+  }
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                          context.GetTreeView(node, call).FindEntry(node.path));
+  if (IsDirectory(entry.get())) {
+    SendAttributes(context.channel(), request, *entry);
+  } else {
+    context.channel().SendError(request, ESTALE);  // A switch has removed the directory.
+  }
+  return OkStatus();
+}
+
+}  // namespace zenith
