@@ -3,9 +3,9 @@
 import argparse
 import sys
 
-from . import (corpus, distributed, month, plot, proxy_load, publishing, push_fan_out,
-               replica_sync, report, results, roofline, scale, start, start_packs, successor,
-               suite, verify, wan_miss, week)
+from . import (corpus, distributed, month, plot, proxy_load, publishing, push_fan_out, replica_sync,
+               report, results, roofline, scale, slow_site, start, start_packs, successor, suite,
+               verify, wan_miss, week)
 from .processes import BenchmarkError
 from .storm import origin_role, proxy_role, summary, worker_role
 
@@ -46,6 +46,8 @@ COMMANDS = {
               "replay a month of publishing with gc and a reader"),
     "proxy-load": (proxy_load.add_arguments, proxy_load.run_command,
                    "measure the proxy's hit path beside nginx and Squid"),
+    "slow-site": (slow_site.add_arguments, slow_site.run_command,
+                  "measure the first job on a new release while its push is under way"),
     "push-fan-out": (push_fan_out.add_arguments, push_fan_out.run_command,
                      "measure how soon the last of many sites has a push"),
     "wan-miss": (wan_miss.add_arguments, wan_miss.run_command,
