@@ -11,7 +11,7 @@ moved 86 MB across the WAN for 1.2 MB of content. Each serial miss paid a round 
 | **Fetch the range beside the pack, and pass it on unverified** | Chosen. The worker verifies each block anyway. It repeats a corrupt one with `no-cache`, which waits for the verified pack |
 
 The range uses the connections for packs, because those for catalogs are warmed for only 64 KiB. It is not fetched once the pack's request has been
-sent, since the pack then arrives about as soon. That also bounds a storm to one range per pack.
+sent, since the pack then arrives about as soon. While the pack is queued, its ranges may add up to a quarter of it.
 
 ## Measurements
 

@@ -8,11 +8,11 @@ namespace zenith {
 using namespace proxy_tuning;
 
 bool ShouldFetchRangeEarly(const UpstreamLink& link, const MissRequest& pack_request,
-                           ByteRange range) {
+                           uint64_t early_bytes) {
   return pack_request.priority == FetchPriority::kDemand &&
          pack_request.route.cache_bypass == CacheBypass::kNone &&
          pack_request.object.size >=
-             std::max(kMinEarlyRangePackBytes, kPackBytesPerEarlyByte * range.size) &&
+             std::max(kMinEarlyRangePackBytes, kPackBytesPerEarlyByte * early_bytes) &&
          link.accepts_ranges.value_or(false) &&
          link.scheduler.estimator().round_trip_time() >= kMinEarlyRangeRoundTrip;
 }

@@ -5,9 +5,10 @@
 
 namespace zenith {
 
-// True if `range` would arrive well before its pack, whose fetch is `pack_request`.
+// True if a range would arrive well before its pack, whose fetch is `pack_request`. `early_bytes`
+// counts that range and the earlier ones of the pack, all of which cross the WAN twice.
 bool ShouldFetchRangeEarly(const UpstreamLink& link, const MissRequest& pack_request,
-                           ByteRange range);
+                           uint64_t early_bytes);
 
 // The pack's hash cannot verify a range. So the bytes go only to a worker, which verifies each
 // block and asks again with "no-cache" if one is corrupt, and are never cached. `callback` gets

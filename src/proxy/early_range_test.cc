@@ -1,3 +1,5 @@
+#include "proxy/early_range.h"
+
 #include "proxy/testing/proxy_fixture.h"
 
 namespace zenith {
@@ -90,6 +92,16 @@ TEST_F(EarlyRangeTest, ThePackAnswersIfTheRangeFails) {
   ASSERT_TRUE(WaitUntil([&] { return range_request_count_ == 1; }));
   ReleasePack();
   EXPECT_EQ(response.get().body, "234");
+}
+
+TEST(EarlyRangeRuleTest, TheRangesOfOnePackAddUpToAQuarterOfIt) {
+  const std::unique_ptr<HttpClient> client = HttpClient::Create().value();
+  UpstreamLink link(*client);
+  const MissRequest pack{.object = {Hash(), 2 * kMiB}};
+  EXPECT_FALSE(ShouldFetchRangeEarly(link, pack, kKiB));
+  link.accepts_ranges = true;
+  EXPECT_TRUE(ShouldFetchRangeEarly(link, pack, 512 * kKiB));
+  EXPECT_FALSE(ShouldFetchRangeEarly(link, pack, 512 * kKiB + 1));
 }
 
 TEST_F(EarlyRangeTest, OnlyTheSmallDemandOfAWorkerIsFetchedEarly) {

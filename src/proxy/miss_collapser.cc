@@ -206,7 +206,9 @@ std::unique_ptr<ObjectFetch> MissCollapser::StartFetch(const MissRequest& reques
 void MissCollapser::StartRangeFetch(Attempt& attempt, const MissWaiter& waiter) {
   if (!waiter.range || attempt.range_fetch || attempt.route().IsSibling()) return;
   const std::shared_ptr<UpstreamLink> link = GetLink(attempt.route());
-  if (!ShouldFetchRangeEarly(*link, attempt.request, *waiter.range)) return;
+  const uint64_t early_bytes = attempt.early_bytes + waiter.range->size;
+  if (!ShouldFetchRangeEarly(*link, attempt.request, early_bytes)) return;
+  attempt.early_bytes = early_bytes;
   attempt.range_fetch = FetchRangeEarly(
       link, balancer_, attempt.request, *waiter.range,
       std::bind_front(&MissCollapser::DeliverRange, std::ref(attempt), *waiter.range));

@@ -77,6 +77,7 @@ class MissCollapser {
     bool is_hinted = false;              // It goes on without waiters.
     std::unique_ptr<ObjectFetch> fetch;  // Null while it is deferred.
     std::unique_ptr<ObjectFetch> range_fetch;
+    uint64_t early_bytes = 0;  // Of all its range fetches.
     bool is_comparison = false;
     MonotonicTime fetch_time;  // When `fetch` was created.
   };

@@ -17,7 +17,8 @@ inline constexpr std::chrono::seconds kUpstreamStallTimeout{20};
 inline constexpr int kComparisonBurstCount = 2;
 inline constexpr std::chrono::seconds kComparisonInterval{10};
 // A demanded range is fetched beside its pack if the pack is at least this large, and this many
-// times the range, and the upstream is this far. journal/early-ranges.md has the measurements.
+// times its early ranges, and the upstream is this far. journal/early-ranges.md has the
+// measurements.
 inline constexpr uint64_t kMinEarlyRangePackBytes = 512 * kKiB;
 inline constexpr uint64_t kPackBytesPerEarlyByte = 4;
 inline constexpr std::chrono::milliseconds kMinEarlyRangeRoundTrip{25};
