@@ -2,6 +2,7 @@
 #include "base/byte_stream.h"
 #include "base/compression.h"
 #include "format/trace_set_codec.h"
+#include "trace/service/live_protocol.h"
 #include "trace/trace_model.h"
 
 namespace {
@@ -36,6 +37,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (auto bundle = zenith::DecodeTraceBundle(WrapContent("ZTRB", input)); bundle.ok()) {
     CheckModel(std::move(bundle->set));
   }
+  std::string body;
+  zenith::AppendLiveSegment(WrapContent("ZTRR", input), body);
+  zenith::DecodeLiveSegments(body + body + std::string(input)).IgnoreError();
   zenith::ByteReader reader(input);
   if (zenith::TraceSet set = ReadTraceSet(reader); !reader.failed()) CheckModel(std::move(set));
   return 0;

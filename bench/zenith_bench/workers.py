@@ -142,6 +142,7 @@ def summarize_outcomes(outcomes: list[Outcome]) -> dict[str, float]:
     return {"p50_s": times[math.ceil(0.5 * len(times)) - 1],
             "p99_s": times[math.ceil(0.99 * len(times)) - 1],
             "max_s": times[-1],
+            "last_worker_s": max(outcomes, key=lambda outcome: outcome.arrival_s).start_s,
             "first_worker_s": min(outcomes, key=lambda outcome: outcome.arrival_s).start_s,
             "max_mount_s": max(outcome.mount_s for outcome in outcomes),
             "failed_jobs": sum(bool(outcome.error) for outcome in outcomes),

@@ -133,6 +133,9 @@ class SiteProxy final : public Proxy {
           403,
           Quote(request.origin + request.path) + " is not below an --allow URL of this proxy"));
     }
+    if (resource == kLiveTracesUrlPath && (request.method == "GET" || request.method == "POST")) {
+      return traces_.HandleLiveRequest(*upstream_url, std::move(request), responder);
+    }
     if (resource == kTracesUrlPath && (request.method == "GET" || request.method == "POST")) {
       return traces_.HandleRequest(*upstream_url, std::move(request), responder);
     }

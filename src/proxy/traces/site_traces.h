@@ -8,6 +8,7 @@
 
 #include "base/mutex.h"
 #include "proxy/proxy.h"
+#include "proxy/traces/live_table.h"
 #include "proxy/traces/release_pusher.h"
 #include "trace/service/index_server.h"
 #include "trace/service/report_intake.h"
@@ -37,6 +38,12 @@ class SiteTraces {
   // Answers a GET or POST of the traces of `upstream_url`. Never blocks.
   void HandleRequest(const std::string& upstream_url, HttpRequest request,
                      const HttpResponder& responder);
+
+  // Likewise for kLiveTracesUrlPath.
+  void HandleLiveRequest(const std::string& upstream_url, HttpRequest request,
+                         const HttpResponder& responder) {
+    live_traces_.HandleRequest(repository_ids_.GetId(upstream_url), std::move(request), responder);
+  }
 
   // Call for each request of an object. Never blocks.
   void RecordObjectRequest(const std::string& upstream_url, const Hash& object,
@@ -89,6 +96,7 @@ class SiteTraces {
   std::map<std::string, std::shared_ptr<Upstream>> upstreams_ ABSL_GUARDED_BY(upstreams_mutex_);
   SiteShard shard_ ABSL_GUARDED_BY(upstreams_mutex_);
 
+  LiveTraceTable live_traces_;
   ReleasePusher pusher_;
   std::optional<ReportIntake> intake_;
 };

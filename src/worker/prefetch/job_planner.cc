@@ -40,6 +40,20 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
                                                      if (const auto self = weak.lock())
                                                        self->HandleSearchProgress(traces);
                                                    });
+  const auto take_steps = [weak] {
+    const auto self = weak.lock();
+    if (self == nullptr) return TraceSet();
+    const MutexLock lock(self->mutex_);
+    return self->recorder_ ? self->recorder_->TakeNewSteps() : TraceSet();
+  };
+  const auto add_live_trace = [weak](const ReleaseTracesPtr& traces) {
+    const auto self = weak.lock();
+    if (self == nullptr || traces == nullptr) return;
+    const MutexLock lock(self->mutex_);
+    self->replay_.AddTraces(traces);
+  };
+  planner->live_ = std::make_shared<LiveExchange>(
+      context, source, options.random_id, LiveExchange::Callbacks{take_steps, add_live_trace});
   const MutexLock lock(planner->mutex_);
   planner->heuristics_.emplace(HeuristicContext(context, weak));
   planner->replay_.SetRoomCallback([weak] {
@@ -179,6 +193,8 @@ void JobPlanner::PlanAccess(const Access& access) {
       if (untraced_steps_.size() > kMaxUntracedSteps) untraced_steps_.pop_front();
     }
   }
+  if (is_running_job_ && recorder_)
+    live_->ObserveAccess(access, is_traced, recorder_->step_count());
   if (is_read && is_traced) remaining_untraced_files_ = kMaxUntracedFiles;
   if (is_read && !is_traced && access.offset == 0 && remaining_untraced_files_ > 0)
     --remaining_untraced_files_;

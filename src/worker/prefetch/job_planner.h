@@ -11,6 +11,7 @@
 #include "worker/prefetch/heuristics/heuristics.h"
 #include "worker/prefetch/subtree/subtree_loader.h"
 #include "worker/prefetch/trace/job_replay.h"
+#include "worker/prefetch/trace/live_exchange.h"
 #include "worker/prefetch/trace/trace_recorder.h"
 #include "worker/prefetch/trace/trace_search.h"
 
@@ -68,6 +69,7 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
   const PrefetchContext& context_;
   const Options options_;
   std::shared_ptr<TraceSearch> search_;  // Constant after Create.
+  std::shared_ptr<LiveExchange> live_;   // Likewise.
   std::atomic<MonotonicTime> last_access_time_ = GetMonotonicTime();
 
   const std::shared_ptr<ReadPattern> pattern_ = std::make_shared<ReadPattern>();

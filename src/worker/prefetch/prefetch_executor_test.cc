@@ -75,8 +75,8 @@ TEST_F(PrefetchExecutorTest, TwoDistantMissesFetchABoundedPrefixOfTheTracedCatal
   const PrefetchContext context(*fetcher_, *catalogs_, files, *executor_, errors_, pool_);
   JobReplay replay(context, {client_->GetAdoptedRevision()}, PrefetchTarget::kWorker);
   replay.SetRoomCallback([] {});
-  replay.AddTraces(
-      std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet({{trace}}), catalogs}, false));
+  replay.AddTraces(std::make_shared<ReleaseTraces>(
+      "", TraceBundle{BuildTraceSet({{trace}}), catalogs}, TraceOrigin::kLearned));
   replay.StartContent();
   Profile inferred_steps;
   for (const size_t index : {16'000, 8000}) replay.ObserveStep(trace.steps[index], inferred_steps);

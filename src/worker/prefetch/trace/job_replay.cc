@@ -35,8 +35,21 @@ JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, Pr
 
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   if (traces->model.trace_count() == 0) return;
-  releases_.insert(traces->is_profile ? releases_.begin() : releases_.end(),
-                   {traces, TraceReplay(traces->model)});
+  const bool has_precedence = traces->is_profile || traces->is_live;
+  Release& release = *releases_.insert(has_precedence ? releases_.begin() : releases_.end(),
+                                       {traces, TraceReplay(traces->model)});
+  if (!traces->is_live) return;
+  // A live trace continues the job's latest reads, or the live trace before it.
+  const TraceModel& model = traces->model;
+  const auto first_read = std::ranges::find(
+      model.GetOrder(0), StepKind::kRead, [&](uint32_t unit) { return model.units()[unit].kind; });
+  if (first_read == model.GetOrder(0).end()) return;
+  release.replay.ObserveFile(model.units()[*first_read].path_index);
+  release.is_started = true;
+  active_releases_.insert(std::ranges::find(active_releases_, false, IsLive), &release);
+  context_.executor().Resume();
+  Refill();
+  RequestAhead(release);
 }
 
 void JobReplay::StartContent() {
@@ -44,15 +57,24 @@ void JobReplay::StartContent() {
   for (Release& release : releases_) release.replay.ForgetChunks();
 }
 
-JobReplay::Release* JobReplay::FindRelease(std::string_view path) {
-  const auto found = std::ranges::find_if(releases_, [&](const Release& release) {
+bool JobReplay::IsTraced(std::string_view path) {
+  return std::ranges::any_of(releases_, [&](const Release& release) {
     return release.traces->FindPath(path).has_value();
+  });
+}
+
+JobReplay::Release* JobReplay::FindRelease(const ProfileStep& step) {
+  // Each live trace has only some ranges of a large file.
+  const auto found = std::ranges::find_if(releases_, [&](const Release& release) {
+    if (!IsLive(&release)) return release.traces->FindPath(step.path).has_value();
+    const auto [begin, end] = release.traces->FindUnits(step);
+    return begin != end;
   });
   return found == releases_.end() ? nullptr : &*found;
 }
 
 bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
-  const Release* release = FindRelease(read.path);
+  const Release* release = FindRelease(read);
   if (release == nullptr) return false;
   const auto [begin, end] = release->traces->FindUnits(read);
   const auto units = std::span(release->traces->model.units()).subspan(begin, end - begin);
@@ -69,7 +91,7 @@ bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
 }
 
 bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
-  Release* release = FindRelease(step.path);
+  Release* release = FindRelease(step);
   const bool is_traced = release != nullptr && ObserveTracedStep(*release, step, inferred_steps);
   if (!is_traced) budget_->RecordMiss({.content_bytes = step.length});
   if (active_releases_.empty()) return is_traced;
@@ -130,8 +152,10 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
   AppendSteps(traces, inferred_units, inferred_steps);
   if (is_file && (predicts_content_ || traced_lookup_count_ >= kMinTracedLookupCount)) {
     if (!std::exchange(release.is_started, true)) replay_count.Increment();
-    active_releases_.remove(&release);
-    active_releases_.push_front(&release);
+    if (!IsLive(&release)) {
+      active_releases_.remove(&release);
+      active_releases_.insert(std::ranges::find(active_releases_, false, IsLive), &release);
+    }
   }
   return begin != end;
 }

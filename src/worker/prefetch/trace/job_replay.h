@@ -28,7 +28,8 @@ class JobReplay {
   void SetHiddenReadCallback(HiddenReadCallback callback) {
     on_hidden_accesses_ = std::move(callback);
   }
-  // A path belongs to published profiles that know it, or else to the first traces that do.
+  // A step belongs to live traces or published profiles that know it, or else to the first traces
+  // that do.
   void AddTraces(const ReleaseTracesPtr& traces);
   // Until this call only names are predicted, so that `stat` and `find` fetch no pack. A job whose
   // pages are all cached makes only lookups.
@@ -45,7 +46,7 @@ class JobReplay {
   // Submits predictions until the streams' queues are full.
   void Refill();
 
-  bool IsTraced(std::string_view path) { return FindRelease(path) != nullptr; }
+  bool IsTraced(std::string_view path);
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
 
@@ -72,7 +73,8 @@ class JobReplay {
     std::function<void()> on_started;  // Optional. For the batch of the last units.
   };
 
-  Release* FindRelease(std::string_view path);
+  static bool IsLive(const Release* release) { return release->traces->is_live; }
+  Release* FindRelease(const ProfileStep& step);
   bool ObserveTracedStep(Release& release, const ProfileStep& step, Profile& inferred_steps);
   // Requests what is needed further ahead than the streams predict.
   void RequestAhead(Release& release);
@@ -95,7 +97,9 @@ class JobReplay {
   std::function<void()> on_room_;
   HiddenReadCallback on_hidden_accesses_;
   std::list<Release> releases_;
-  std::list<Release*> active_releases_;  // Those that may have predictions, last observed first.
+  // Those that may have predictions: live traces in order, and then the others, last observed
+  // first.
+  std::list<Release*> active_releases_;
   size_t traced_lookup_count_ = 0;
   bool predicts_content_ = false;
 };

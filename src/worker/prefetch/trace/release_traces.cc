@@ -21,12 +21,13 @@ absl::flat_hash_map<size_t, std::optional<uint32_t>> IndexMaskedPaths(const Path
 
 }  // namespace
 
-ReleaseTraces::ReleaseTraces(std::string release_path, TraceBundle bundle, bool are_profiles)
+ReleaseTraces::ReleaseTraces(std::string release_path, TraceBundle bundle, TraceOrigin origin)
     : release(std::move(release_path)),
-      is_profile(are_profiles),
+      is_profile(origin == TraceOrigin::kProfile),
+      is_live(origin == TraceOrigin::kLive),
       model(std::move(bundle.set)),
       catalogs(std::move(bundle.catalogs)),
-      masked_paths(are_profiles ? IndexMaskedPaths(model.paths()) : decltype(masked_paths)()) {}
+      masked_paths(is_profile ? IndexMaskedPaths(model.paths()) : decltype(masked_paths)()) {}
 
 std::optional<uint32_t> ReleaseTraces::FindPath(std::string_view path, bool is_listing) const {
   if (!IsAtOrBelow(path, release)) return std::nullopt;

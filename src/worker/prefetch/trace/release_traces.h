@@ -11,8 +11,10 @@
 
 namespace zenith {
 
+enum class TraceOrigin { kLearned, kProfile, kLive };
+
 struct ReleaseTraces {
-  ReleaseTraces(std::string release_path, TraceBundle bundle, bool are_profiles);
+  ReleaseTraces(std::string release_path, TraceBundle bundle, TraceOrigin origin);
 
   // `path` starts at the root. Returns the index of its listing, or else of its name.
   std::optional<uint32_t> FindPath(std::string_view path, bool is_listing) const;
@@ -25,6 +27,8 @@ struct ReleaseTraces {
   const std::string release;  // What the model's paths are relative to.
   // A profile's paths may come from an earlier release.
   const bool is_profile;
+  // The next steps of one running job, for one other job.
+  const bool is_live;
   const TraceModel model;
   const std::vector<ObjectRef> catalogs;
   // Path indexes by the hash of the masked path, where that is unique.

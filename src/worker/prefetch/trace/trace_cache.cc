@@ -53,7 +53,9 @@ void TraceCache::Release(size_t key) {
   --used.job_count;
   used_bytes_ += GetChargedBytes(used);
   unused_traces_.SetCapacity(capacity_bytes_ - std::min(capacity_bytes_, used_bytes_));
-  if (used.job_count == 0) Insert(key, std::move(used_traces_.extract(key).mapped().traces));
+  if (used.job_count > 0) return;
+  ReleaseTracesPtr traces = std::move(used_traces_.extract(key).mapped().traces);
+  if (!traces->is_live) Insert(key, std::move(traces));
 }
 
 }  // namespace zenith

@@ -9,7 +9,8 @@ ReleaseTracesPtr MakeTraces() {
   Trace trace;
   for (int index = 0; index < 1000; ++index)
     trace.steps.push_back({std::to_string(index), 100, 0, 100});
-  return std::make_shared<ReleaseTraces>("app", TraceBundle{BuildTraceSet({&trace, 1})}, false);
+  return std::make_shared<ReleaseTraces>("app", TraceBundle{BuildTraceSet({&trace, 1})},
+                                         TraceOrigin::kLearned);
 }
 
 // Acquires traces until `cache` refuses. Each job has its own key if `key_step` is 1.

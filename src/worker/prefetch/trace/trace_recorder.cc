@@ -115,17 +115,17 @@ bool TraceRecorder::IsMostlyReadAhead(const ProfileStep& read) const {
          read.offset > run.end_offset + (is_aligned ? kMaxReorderingBytes : kWindowBytes);
 }
 
-TraceSet TraceRecorder::BuildSet() const {
+TraceSet TraceRecorder::BuildSet(std::span<const Step> recorded_steps) const {
   TraceSet::Member trace{.attributes = {.is_truncated = is_truncated()}};
   std::vector<TraceSet::Step>& steps = trace.steps;
   std::vector<bool> is_read(paths_.table().size());
   std::vector<bool> has_ranges(is_read.size());
-  for (const Step& step : steps_) {
+  for (const Step& step : recorded_steps) {
     if (static_cast<StepKind>(step.kind) == StepKind::kRead) is_read[step.path_index] = true;
     if (step.range_number != 0) has_ranges[step.path_index] = true;
   }
   std::vector<uint32_t> range_positions;
-  for (const auto& [path_index, kind, range_number] : steps_) {
+  for (const auto& [path_index, kind, range_number] : recorded_steps) {
     TraceSet::Step step{path_index, static_cast<StepKind>(kind)};
     if (step.kind == StepKind::kLookup && is_read[path_index]) continue;
     if (step.kind == StepKind::kRead) {

@@ -28,7 +28,11 @@ class TraceRecorder {
 
   // Returns one trace. Merges the adjacent reads of each file, and leaves out the lookups of files
   // that are read.
-  TraceSet BuildSet() const;
+  TraceSet BuildSet() const { return BuildSet(steps_); }
+  // Like BuildSet, for the steps since the last call.
+  TraceSet TakeNewSteps() {
+    return BuildSet(std::span(steps_).subspan(std::exchange(taken_count_, steps_.size())));
+  }
 
   // Repetitions of a whole read or of a metadata step do not count.
   size_t step_count() const { return step_count_; }
@@ -51,6 +55,8 @@ class TraceRecorder {
     uint32_t last_range_number = 0;  // As in Step. Adjacent reads extend that range.
   };
 
+  TraceSet BuildSet(std::span<const Step> recorded_steps) const;
+
   PathInterner paths_;
   // By path. Bit i is set once it has a step of StepKind i that is no partial read.
   std::vector<uint8_t> recorded_kinds_;
@@ -58,6 +64,7 @@ class TraceRecorder {
   std::vector<Range> ranges_;
   absl::flat_hash_map<size_t, LargeFile> large_files_;  // By the hash of the path.
   size_t step_count_ = 0;
+  size_t taken_count_ = 0;  // Of steps_.
 };
 
 }  // namespace zenith

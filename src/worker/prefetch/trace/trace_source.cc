@@ -37,9 +37,15 @@ void TraceSource::LoadBundle(const std::string& release, const ObjectRef& bundle
     ZENITH_ASSIGN_OR_RETURN(const SharedBytes bytes, context_.catalogs().LoadObject(bundle, loads));
     ZENITH_ASSIGN_OR_RETURN(TraceBundle decoded, DecodeTraceBundle(bytes.view));
     LogInfo("loaded {} learned traces of {}", decoded.set.traces.size(), Quote("/" + release));
-    return std::make_shared<ReleaseTraces>(release, std::move(decoded), false);
+    return std::make_shared<ReleaseTraces>(release, std::move(decoded), TraceOrigin::kLearned);
   };
   LoadTraces(absl::HashOf(release, bundle), build, std::move(callback));
+}
+
+ReleaseTracesPtr TraceSource::AdoptLiveTrace(TraceSet set) {
+  const auto traces =
+      std::make_shared<const ReleaseTraces>("", TraceBundle{std::move(set)}, TraceOrigin::kLive);
+  return cache_->Acquire(absl::HashOf(traces.get()), traces);
 }
 
 StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
@@ -76,7 +82,8 @@ StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
       steps.push_back(std::move(step));
     }
   }
-  return std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet(traces)}, true);
+  return std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet(traces)},
+                                         TraceOrigin::kProfile);
 }
 
 void TraceSource::LoadProfiles(const ObjectRef& root, const std::string& release,

@@ -12,7 +12,8 @@
 
 namespace zenith {
 
-// Thread-safe; no method blocks. Each callback runs once, on any thread, possibly inside the call.
+// Thread-safe; only AdoptLiveTrace blocks. Each callback runs once, on any thread, possibly inside
+// the call.
 class TraceSource {
  public:
   // Receives null if there are no traces, they cannot be loaded, or other jobs use all the memory.
@@ -26,6 +27,9 @@ class TraceSource {
 
   // Loads the profiles that the directory `release` holds.
   void LoadProfiles(const ObjectRef& root, const std::string& release, LoadCallback callback);
+
+  // Returns null if other jobs use all the memory.
+  ReleaseTracesPtr AdoptLiveTrace(TraceSet set);
 
  private:
   using Builder = std::function<StatusOr<ReleaseTracesPtr>(LoadContext& loads)>;
