@@ -81,7 +81,7 @@ inline constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
 // Leaves cores to publishes.
 inline constexpr int kBundleThreadCount = 4;
 // Fractions of the lifetime: a removed directory can still be a predecessor for a thirtieth, and a
-// release without a report for a tenth is the first to be evicted.
+// release that has had no report for a tenth is evicted before one with a single, recent report.
 inline constexpr int64_t kRemovalPeriodsPerLifetime = 30;
 inline constexpr int64_t kIdlePeriodsPerLifetime = 10;
 // What late inheritance remembers: the creation revisions of directories, and the latest commits.

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/logging.h"
+#include "origin/traces/index_eviction.h"
 #include "origin/tuning.h"
 #include "trace/bundle_builder.h"
 #include "trace/path_lookup.h"
@@ -184,38 +185,22 @@ void ReleaseTable::RemoveRelease(const std::string& release) {
 }
 
 void ReleaseTable::EnforceLimits() {
-  // Eviction order: releases idle since before `idle_time`, the longest idle first; then releases
-  // that only reports have created, the newest first, so that a flood of reports evicts its own
-  // releases.
-  const int64_t idle_time = GetUnixSeconds() - lifetime_seconds_ / kIdlePeriodsPerLifetime;
-  std::vector<std::tuple<int, int64_t, std::string>> ranked;
-  for (const auto& [release, entry] : index_.releases) {
+  // A single report may be false, so a release with more evidence counts as used later. A flood of
+  // reports then evicts its own releases, and those that have been idle for that long.
+  const auto get_use_time = [&](const TraceIndexEntry& entry) {
     int64_t last_time = 0;
-    uint64_t first_id = INT64_MAX;
-    for (const TraceRecord& record : state_.releases[release].records) {
+    uint64_t report_count = 0;
+    for (const TraceRecord& record : state_.releases[entry.release].records) {
       last_time = std::max(last_time, GetLastReportTime(record));
-      first_id = std::min(first_id, record.id);
+      report_count += record.attributes.report_count;
     }
-    if (last_time < idle_time) {
-      ranked.emplace_back(2, -last_time, release);
-    } else if (entry.predecessor) {
-      ranked.emplace_back(0, -last_time, release);
-    } else {
-      ranked.emplace_back(1, first_id, release);
-    }
-  }
-  std::ranges::sort(ranked);
-  size_t release_count = 0;
-  uint64_t bundle_bytes = 0;
-  uint64_t path_bytes = 0;
-  for (const auto& [group, order, release] : ranked) {
-    const TraceIndexEntry& entry = index_.releases.at(release);
-    bundle_bytes += entry.bundle.size;
-    path_bytes += release.size() + entry.predecessor.value_or("").size();
-    if (++release_count > kMaxTracedReleases || bundle_bytes > kMaxTotalBundleBytes ||
-        path_bytes > kMaxTotalPathBytes) {
-      RemoveRelease(release);
-    }
+    const bool is_established = report_count > 1 || entry.predecessor;
+    return last_time + (is_established ? lifetime_seconds_ / kIdlePeriodsPerLifetime : 0);
+  };
+  for (const std::string& release : SelectEvictedReleases(
+           index_.releases, {kMaxTracedReleases, kMaxTotalBundleBytes, kMaxTotalPathBytes},
+           get_use_time)) {
+    RemoveRelease(release);
   }
 }
 
