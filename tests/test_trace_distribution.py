@@ -22,6 +22,7 @@ from harness.traces import (
     wait_for_push,
     wait_for_release,
 )
+from harness.transactions import run_transaction
 
 ACCEPTED_REPORTS = 'zenith_trace_reports_total{result="accepted"}'
 JOB_FILES = [f"lib/{letter}.so" for letter in "abcdefghijkl"]
@@ -164,6 +165,17 @@ def test_a_repack_keeps_the_traces_exact_and_is_pushed(site):
     release = wait_for_release(site, "/app/v1", lambda item: item["bundle"] != old_push["bundle"])
     assert release["traces"][0]["exact"]
     assert wait_for_push(site, proxy, "/app/v1")["total_bytes"] < old_push["total_bytes"] / 2
+
+
+def test_the_reads_of_a_transaction_are_not_reported(site, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    mount = site.start_mount()
+    run_transaction(site, mount.path / "app/v1", "cat lib/*.so share/unused | cksum > index")
+    mount.stop()
+    run_job(site, "app/v1")
+    (trace,) = wait_for_release(site, "/app/v1")["traces"]
+    assert trace["files"] <= len(JOB_FILES)
+    assert trace["reports"] == 1
 
 
 def test_a_report_with_millions_of_directories_takes_little_memory(site):

@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <memory>
@@ -10,6 +12,7 @@
 #include "transaction/view_process.h"
 #include "transaction/work_changes.h"
 #include "worker/job/control_client.h"
+#include "worker/prefetch/job_identity.h"
 
 namespace zenith {
 namespace {
@@ -220,6 +223,7 @@ std::string DescribeKeptWork(const WorkDirectory& work, bool is_conflict) {
 }
 
 StatusOr<int> RunTransaction(TransactionOptions& options) {
+  prctl(PR_SET_NAME, kTransactionThreadName);
   ZENITH_RETURN_IF_ERROR(ValidatePublishOptions(options.publish));
   ZENITH_ASSIGN_OR_RETURN(const MountedPath target, LocateTarget(options.directory));
   for (PathChange& change : options.further_changes)

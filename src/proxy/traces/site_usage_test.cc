@@ -33,6 +33,17 @@ TEST(SiteUsageTest, SelectsANewReleaseWithTheSamePredecessorAsAUsedOne) {
   EXPECT_THAT(SelectReleases("v3", previous, current), UnorderedElementsAre("v3", "v4"));
 }
 
+TEST(SiteUsageTest, SelectsNoSuccessorForAnotherArchitecture) {
+  const TraceIndex previous = {{"v1/aarch64"}, {"v1/x86_64", {}, "v1/aarch64"}};
+  TraceIndex current = previous;
+  current.push_back({"v2/x86_64", {}, "v1/x86_64"});
+  current.push_back({"v2/arm64", {}, "v1/aarch64"});
+  EXPECT_THAT(SelectReleases("v1/aarch64", previous, current),
+              UnorderedElementsAre("v1/aarch64", "v2/arm64"));
+  EXPECT_THAT(SelectReleases("v1/x86_64", previous, current),
+              UnorderedElementsAre("v1/x86_64", "v2/x86_64"));
+}
+
 TEST(SiteUsageTest, DecodesTheGoldenFile) {
   const SiteUsage usage{{{"app/v1", {1'800'000'000, "http://replica"}}}, "1,2", {20'833, 5000}};
   EXPECT_EQ(DecodeSiteUsage(LoadGoldenFile("site_usage.v1", EncodeSiteUsage(usage))).value(),

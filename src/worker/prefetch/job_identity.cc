@@ -33,4 +33,8 @@ JobId IdentifyJob(uint32_t thread_id) {
                       getsid(static_cast<pid_t>(thread_id)));
 }
 
+bool IsTransactionThread(uint32_t thread_id) {
+  return ReadProcPrefix(thread_id, "comm", 16).starts_with(kTransactionThreadName);
+}
+
 }  // namespace zenith

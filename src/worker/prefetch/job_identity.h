@@ -12,4 +12,8 @@ using JobId = uint64_t;
 // privileges, and takes no lock that a thread holds while it waits for a file system.
 JobId IdentifyJob(uint32_t thread_id);
 
+// The threads of `zenith transaction` have this name. Their reads are those of a publisher.
+inline constexpr char kTransactionThreadName[] = "zenith-transact";
+bool IsTransactionThread(uint32_t thread_id);
+
 }  // namespace zenith

@@ -42,11 +42,13 @@ PrefetchPlanner::Requester PrefetchPlanner::IdentifyRequester(const Access& acce
   if (now >= requester.expiry_time) {
     lock.unlock();
     const JobId job = IdentifyJob(access.thread_id);
+    const bool is_transaction = IsTransactionThread(access.thread_id);
     lock.lock();
     if (known == nullptr || job != requester.job) {
       const MountedTree* tree = trees_by_job_.Find(job);
       requester = {job, tree != nullptr ? *tree : access.tree};
     }
+    requester.is_transaction = is_transaction;
     requester.expiry_time = now + kThreadIdentityLifetime;
   }
   if (access.kind == Access::Kind::kLookup || access.kind == Access::Kind::kListing) {
@@ -59,7 +61,8 @@ PrefetchPlanner::Requester PrefetchPlanner::IdentifyRequester(const Access& acce
 
 std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
   const Requester requester = IdentifyRequester(access);
-  const JobId job = absl::HashOf(requester.job, requester.tree.revision.number);
+  const JobId job =
+      absl::HashOf(requester.job, requester.tree.revision.number, requester.is_transaction);
   MutexLock lock(mutex_);
   if (const auto found = jobs_.find(job); found != jobs_.end()) return found->second;
   if (jobs_.size() == kMaxJobCount) {
@@ -70,7 +73,7 @@ std::shared_ptr<JobPlanner> PrefetchPlanner::GetJob(const Access& access) {
   auto planner = JobPlanner::Create(context_, source_,
                                     {.tree = requester.tree,
                                      .random_id = random_(),
-                                     .should_record = should_report_,
+                                     .should_record = should_report_ && !requester.is_transaction,
                                      .is_profiled = recorder_ != nullptr});
   jobs_.emplace(job, planner);
   const bool is_scheduled = std::exchange(is_maintenance_scheduled_, true);

@@ -37,6 +37,7 @@ class PrefetchPlanner final : public AccessObserver {
     JobId job = 0;
     MountedTree tree;           // Of its last lookup or listing, since a read does not tell.
     MonotonicTime expiry_time;  // A thread can move to another job, and its ID can be reused.
+    bool is_transaction = false;
   };
 
   Requester IdentifyRequester(const Access& access);
