@@ -278,7 +278,7 @@ def test_recovery_from_a_lost_object_does_not_replace_the_restart_of_the_origin(
     publish(cluster, "third")
 
 
-@pytest.mark.parametrize("remedy", ["replica", "marker"])
+@pytest.mark.parametrize("remedy", ["replica", "option"])
 def test_mirror_that_restarts_in_isolation_serves_no_old_manifest(cluster, remedy):
     (replica,) = start_group(cluster, 1)
     old_revision = publish(cluster, "first")
@@ -288,13 +288,14 @@ def test_mirror_that_restarts_in_isolation_serves_no_old_manifest(cluster, remed
     revision = publish(cluster, "second")
     for server in (cluster.origin, replica):
         server.stop()
-    wait_for_problem(mirror.start(), "state/reached-quorum")
-    wait_until(lambda: "state/reached-quorum" in mirror.read_log())
+    wait_for_problem(mirror.start(), "--allow-old-manifest")
+    wait_until(lambda: "--allow-old-manifest" in mirror.read_log())
     assert mirror.get_revision() is None
     if remedy == "replica":
         replica.start()
     else:
-        (mirror.directory / "state/reached-quorum").unlink()
+        mirror.arguments.append("--allow-old-manifest")
+        mirror.restart()
     assert wait_until(mirror.get_revision) == (revision if remedy == "replica" else old_revision)
 
 

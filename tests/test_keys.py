@@ -190,7 +190,7 @@ def test_new_trusted_key_does_not_revert_a_replica_to_a_lost_rotation(cluster):
     cluster.origin.stop()
     shutil.copy(new_public_key, cluster.trust_key)
     replica.stop()
-    (mirror.directory / "state/reached-quorum").unlink(missing_ok=True)
+    mirror.arguments.append("--allow-old-manifest")
     mirror.start().wait_for_revision(2)
     replica.arguments += ["--upstream", mirror.url]
     replica.start()

@@ -318,11 +318,12 @@ def test_mirror_with_an_epoch_record_follows_the_published_replicas(cluster, his
         wait_until_ready(cluster.origin.restart())
     mirror.arguments[-1] = upstream.url
     wait_until(mirror.restart().get_revision)
-    wait_until((mirror.directory / "state/mirror").exists)
+    record_path = mirror.directory / "state/epoch"
+    wait_until(lambda: '"role":"mirror"' in record_path.read_text())
     upstream.stop()
     mirror.restart().wait_for_revision(publish(cluster, "second"))
     upstream.start()
     set_replicas(cluster.origin, [upstream, published, mirror], REMOVAL_OPTION)
     cluster.origin.restart()
     wait_for_voters([mirror])
-    assert not (mirror.directory / "state/mirror").exists()
+    assert '"role":"replica"' in record_path.read_text()

@@ -71,6 +71,9 @@ void DefineReplicaCommand(Command& command) {
       .SetRequired();
   command.AddNegatedFlag("--pin-replicas", options->follows_published_replicas,
                          "Follow only --upstream, not the repository's published replicas");
+  command.AddFlag(
+      "--allow-old-manifest", options->allows_old_manifest,
+      "As a mirror, serve the stored manifest after a start although no server confirms it");
   command.AddOption("--sync-interval", options->sync_interval,
                     "Longest time between two polls of an upstream");
   command.AddOption("--parallel-requests", options->parallel_request_count,

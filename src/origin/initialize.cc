@@ -8,7 +8,7 @@
 #include "catalog/listing_builder.h"
 #include "catalog/revision_index.h"
 #include "origin/signing_keys.h"
-#include "replica/directory_marker.h"
+#include "replica/record_file.h"
 #include "replica/repository.h"
 #include "replica/status_signature.h"
 
@@ -79,8 +79,9 @@ Status InitializeRepository(FileSystem& file_system, const InitializeOptions& op
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Repository> repository,
                           Repository::Open(&file_system, options.directory));
   ZENITH_RETURN_IF_ERROR(CheckAbsent(file_system, manifest_path));  // Now under the lock.
-  ZENITH_RETURN_IF_ERROR(RemoveMarker(*repository, kFollowerMarker));
-  ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kSignedStatusMarker));
+  MigrateNodeRecord(*repository);  // Deletes what an earlier version has marked.
+  ZENITH_RETURN_IF_ERROR(WriteNodeRecord(
+      *repository, {.role = replication::Role::kOrigin, .requires_signatures = true}));
   return CommitFirstRevision(*repository, options, keys[0], keys[1], keys[2]);
 }
 

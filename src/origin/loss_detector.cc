@@ -5,10 +5,6 @@
 
 namespace zenith {
 
-bool IsStoredCopyLost(ObjectStore& objects, const Hash& hash) {
-  return IsAbsentOrCorrupt(objects.Verify(hash, Duration(0)));
-}
-
 StatusOr<std::string> LoadOrProveLoss(ObjectStore& objects, ObjectRepairer& repairer,
                                       const ObjectRef& object) {
   const Status verification = objects.Verify(object.hash, Duration(0));
@@ -34,8 +30,8 @@ std::vector<Hash> LossDetector::ListLostObjects(std::span<const Hash> missing_ob
   std::vector<Hash> hashes = objects.ListCorruptObjects();
   hashes.insert(hashes.end(), missing_objects.begin(), missing_objects.end());
   std::erase_if(hashes, [&](const Hash& hash) {
-    return examined_objects_.contains(hash) || !IsStoredCopyLost(objects, hash) ||
-           repairer_.Repair(hash).ok();
+    return examined_objects_.contains(hash) ||
+           !IsAbsentOrCorrupt(objects.Verify(hash, Duration(0))) || repairer_.Repair(hash).ok();
   });
   return hashes;
 }

@@ -14,10 +14,6 @@
 
 namespace zenith {
 
-// Reads the file of `hash`. Returns true if it is absent or has another hash; a read error is no
-// proof of either.
-bool IsStoredCopyLost(ObjectStore& objects, const Hash& hash);
-
 // Returns `object` from `objects`, or from a source of `repairer`. Returns kNotFound, and marks the
 // object as irreparable, only if the stored copy is lost and every source denies having one.
 StatusOr<std::string> LoadOrProveLoss(ObjectStore& objects, ObjectRepairer& repairer,

@@ -8,17 +8,12 @@
 
 namespace zenith {
 
-// Whether `repository` has a manifest, and is neither a restored copy nor that of a follower.
-bool IsDirectoryIntact(const Repository& repository);
+// Whether no origin has been ready on `repository`. It writes its timestamp as soon as it is.
+bool HasNeverRun(const Repository& repository);
 
 // Durably reserves the numbers below `revision` in options.directory, which then no longer counts
 // as restored. This is no part of starting the origin, because an option that stayed in a service's
 // configuration would give a later restore the same number.
 Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, uint64_t revision);
-
-// For an origin that knows no epoch that has reserved its numbers. Returns kFailedPrecondition,
-// with instructions for the operator, if `repository`, which has a manifest, needs
-// StoreNextRevision.
-Status CheckNextRevisionIsKnown(Repository& repository);
 
 }  // namespace zenith

@@ -5,11 +5,10 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
-#include "origin/next_revision.h"
 #include "origin/purge/purge_list_restorer.h"
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
-#include "replica/repository.h"
+#include "replica/record_file.h"
 #include "replica/status_signature.h"
 
 namespace zenith {

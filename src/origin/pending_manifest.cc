@@ -1,7 +1,7 @@
 #include "origin/pending_manifest.h"
 
 #include "base/logging.h"
-#include "origin/next_revision.h"
+#include "replica/record_file.h"
 
 namespace zenith {
 namespace {

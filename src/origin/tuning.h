@@ -42,22 +42,8 @@ inline constexpr size_t kMinMergeLevelCount = 3;
 
 // Replication.
 
-// How often the origin queries a replica while nothing waits for it.
-inline constexpr Duration kIdleReplicaPollInterval = 1000ms;
-// The backoff while a replica makes no progress. It is short, because a publish waits.
-inline constexpr Duration kFirstReplicaRetryDelay = 5ms;
-inline constexpr Duration kMaxReplicaRetryDelay = 250ms;
 // How long a commit waits for a quorum to reserve more revision numbers.
 inline constexpr Duration kEpochExtensionTimeout = 3000ms;
-// An epoch that follows a gap commits an empty revision unless a publish arrives within this time,
-// as it does if a publisher is still retrying.
-inline constexpr Duration kGapRevisionDelay = 10s;
-// Between two attempts to recover from the replicas or to maintain the epoch.
-inline constexpr Duration kRecoveryRetryDelay = 200ms;
-// How long a shutdown waits for a recovery that has proposed an epoch.
-inline constexpr Duration kRecoveryStopTimeout = 5s;
-// How long an unreachable replica can delay the origin's shutdown.
-inline constexpr std::chrono::milliseconds kEpochCloseTimeout{1'000};
 // How often the origin checks whether a new timestamp is due.
 inline constexpr std::chrono::milliseconds kTimestampIssueInterval{1'000};
 // A crash of the origin delays the expiry of revisions by up to this long, besides the downtime.

@@ -1,24 +1,41 @@
 #include "replica/replica_server.h"
 
+#include <unistd.h>
+
 #include <atomic>
-#include <condition_variable>
+#include <climits>
+#include <filesystem>
 #include <thread>
 
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
-#include "replica/catch_up.h"
-#include "replica/directory_marker.h"
+#include "replica/epoch_offer_message.h"
 #include "replica/garbage_collector.h"
+#include "replica/machine_driver.h"
 #include "replica/replica_collector.h"
-#include "replica/replica_names.h"
 #include "replica/repository_service.h"
 #include "replica/revocation_check.h"
 #include "replica/trace_mirror.h"
 #include "replica/tuning.h"
+#include "replica/upstream_follower.h"
+#include "replication/replica_machine.h"
 
 namespace zenith {
 namespace {
+
+using replication::ReplicaState;
+
+// The directory's path takes the place of port 0, which differs at each start.
+std::string MakeDefaultName(const ReplicaOptions& options) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), HOST_NAME_MAX);
+  std::error_code error;
+  const uint16_t port = options.listen_address.port;
+  return fmt::format("{}:{}", host_name.data(),
+                     port != 0 ? std::to_string(port)
+                               : std::filesystem::canonical(options.directory, error).string());
+}
 
 // Fails for a directory of another repository, or from before the rotation to `trusted_root`.
 Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_root) {
@@ -40,9 +57,11 @@ class ReplicaServerImpl final : public ReplicaServer {
   ~ReplicaServerImpl() override {
     stop_source_.request_stop();
     if (server_ != nullptr) server_->Stop();
+    machine_.Stop();
   }
 
   Status Listen() {
+    ZENITH_RETURN_IF_ERROR(machine_.Start());
     HttpServerOptions options;
     options.listen_address = options_.listen_address;
     options.max_body_bytes = std::max(8 * kMaxKeyListBytes, kMaxTraceMessageBytes);
@@ -59,17 +78,6 @@ class ReplicaServerImpl final : public ReplicaServer {
       while (SleepUnlessStopped(replica_tuning::kUpstreamUpdateInterval, stop_token_))
         UpdateUpstreams();
     });
-    catch_up_thread_ = std::jthread([this] {
-      CatchUpAndServe();
-      WaitForStoreCheck();
-      while (SleepUnlessStopped(replica_tuning::kMembershipCheckInterval, stop_token_)) {
-        if (!membership_.MayConfirm()) {
-          catch_up_.UpdateDiscoveredUrls(follower_.GetProgress());
-        } else if (!membership_.IsAdmitted()) {
-          catch_up_.CheckMembership(service_.GetStatus());
-        }
-      }
-    });
     revocation_thread_ = std::jthread([this] { CheckIgnoredRevocations(); });
     gauge_thread_ = std::jthread([this] { UpdateGauges(); });
     return OkStatus();
@@ -81,16 +89,34 @@ class ReplicaServerImpl final : public ReplicaServer {
   // A confirming replica keeps its configured upstreams instead of following the published
   // replicas.
   void UpdateUpstreams() {
-    upstreams_.Update(options_.follows_published_replicas && !membership_.MayConfirm());
+    upstreams_.Update(options_.follows_published_replicas &&
+                      machine_.Read([](const ReplicaState& state) {
+                        return state.core.record.role == replication::Role::kMirror;
+                      }));
     follower_.StartNewUpstreams();
     traces_.StartNewUpstreams();
   }
 
   // The sources of a replica with an epoch already include the confirming replicas.
   std::vector<std::string> ListFallbackUrls() const {
-    if (!options_.follows_published_replicas || epochs_.GetEpoch()) return {};
-    return catch_up_.GetDiscoveredUrls();
+    if (!options_.follows_published_replicas) return {};
+    return machine_.Read([](const ReplicaState& state) {
+      return state.core.stored_record.epoch ? ReplicaUrls() : state.core.record.discovered_urls;
+    });
   }
+
+  // Returns the upstreams, and then the siblings that an epoch names.
+  std::vector<std::string> ListSourceUrls() const {
+    std::vector<std::string> urls = upstreams_.ListUrls();
+    machine_.Read([&](const ReplicaState& state) {
+      for (const std::string& url : state.core.stored_record.replica_urls) {
+        if (std::ranges::count(urls, url) == 0) urls.push_back(url);
+      }
+    });
+    return urls;
+  }
+
+  bool IsServing() const { return machine_.Read(replication::IsServing); }
 
   void CheckIgnoredRevocations() {
     while (SleepUnlessStopped(replica_tuning::kRevocationCheckInterval, stop_token_)) {
@@ -109,58 +135,53 @@ class ReplicaServerImpl final : public ReplicaServer {
       return service_.HandleRequest(request, responder);
     }
     // A dropped responder answers 503.
-    epoch_pool_.TrySubmit([this, request = std::move(request), responder] {
-      const Status status = HandleEpochOffer(request.body);
-      const std::string_view nonce = request.GetQueryParameter(kNonceParameter).value_or("");
-      responder.Send(status.ok() ? service_.BuildStatusResponse(nonce) : MakeErrorResponse(status));
-    });
+    epoch_pool_.TrySubmit(
+        [this, request = std::move(request), responder] { HandleEpochOffer(request, responder); });
   }
 
-  Status HandleEpochOffer(std::string_view message) {
-    ZENITH_ASSIGN_OR_RETURN(const EpochOffer offer,
-                            VerifyEpochOffer(message, *repository_, options_.trusted_root));
-    const bool is_new = epochs_.GetEpoch() != offer.epoch;
-    ZENITH_ASSIGN_OR_RETURN(const bool is_accepted,
-                            membership_.AcceptOffer(offer, service_.instance()));
-    // An origin that has just recovered has a new timestamp, and perhaps a new manifest.
-    if (is_accepted && is_new && offer.epoch.IsEstablished()) follower_.RequestPoll();
-    if (is_accepted && membership_.IsAdmitted()) NotifyProgress();
-    if (!is_accepted) return OkStatus();
-    StoreDefaultReplicaName(*repository_, default_name_).IgnoreError();
-    return replica_names_.UpdateNames([&](ReplicaNames& names) { names = offer.replica_names; });
+  void HandleEpochOffer(const HttpRequest& request, const HttpResponder& responder) {
+    StatusOr<EpochOffer> offer =
+        VerifyEpochOffer(request.body, *repository_, options_.trusted_root);
+    if (!offer.ok()) return responder.Send(MakeErrorResponse(offer.status()));
+    MutexLock lock(offer_mutex_);
+    const uint64_t id = next_offer_id_++;
+    offer_requests_.emplace(
+        id, std::pair(responder, request.GetQueryParameter(kNonceParameter).value_or("")));
+    lock.unlock();
+    machine_.Dispatch(replication::OfferReceived{id, *std::move(offer)});
+  }
+
+  void AnswerOffer(const replication::AnswerOffer& answer) {
+    MutexLock lock(offer_mutex_);
+    const auto request = offer_requests_.extract(answer.id);
+    lock.unlock();
+    const auto& [responder, nonce] = request.mapped();
+    if (answer.should_poll_upstreams) follower_.RequestPoll();
+    responder.Send(answer.error.ok() ? service_.BuildStatusResponse(nonce)
+                                     : MakeErrorResponse(answer.error));
   }
 
   void AddStatus(NodeStatus& status) const {
-    status.is_stale = is_stale_;
-    status.is_epoch_unverified = membership_.IsEpochUnverified();
+    machine_.Read([&](const ReplicaState& state) { replication::AddStatus(state, status); });
+    if (status.is_serving) status.error = GetMessage(service_.CheckHeadIsComplete());
     status.missing_object = synchronizer_.GetMissingObject();
-    const std::optional<EpochHistory> history = epochs_.GetHistory();
-    status.epoch = history ? history->epoch : epochs_.GetEpoch();
-    if (history) status.epoch_key_list = history->key_list;
-    if (!status.repository) status.repository = epochs_.GetRepositoryIdentity();
-    status.replica_urls = status.epoch ? epochs_.GetReplicaUrls() : catch_up_.GetDiscoveredUrls();
-    status.is_voter = membership_.IsAdmitted() && status.is_serving && is_store_checked_;
-    status.is_list_changing = !membership_.IsAdmittedIn(status.replica_urls);
-    status.error = GetMessage(GetCatchUpStatus());
     FollowerProgress progress = follower_.GetProgress();
     status.lag_seconds = ToSeconds(progress.lag);
     status.peers = std::move(progress.upstreams);
-    status.replica_names = replica_names_.GetNames();
-    status.name = options_.url.empty() ? default_name_ : options_.url;
   }
 
   Status GetCatchUpStatus() const {
-    if (service_.IsServing()) return service_.CheckHeadIsComplete();
-    const MutexLock lock(mutex_);
-    return catch_up_status_;
+    ZENITH_RETURN_IF_ERROR(machine_.Read([](const ReplicaState& state) {
+      return replication::IsServing(state) ? OkStatus() : state.catch_up_error;
+    }));
+    return service_.CheckHeadIsComplete();
   }
 
   // A collection deletes what an unfinished sync has fetched, but a full disk leaves no choice.
   bool CanCollectGarbage() const {
     const FollowerProgress progress = follower_.GetProgress();
     return repository_->GetHead() != nullptr &&
-           (progress.is_disk_full ||
-            (service_.IsServing() && progress.lag < std::chrono::seconds(1)));
+           (progress.is_disk_full || (IsServing() && progress.lag < std::chrono::seconds(1)));
   }
 
   // Returns nullopt unless the upstream at `url` has a newer manifest in which revisions of the
@@ -186,7 +207,7 @@ class ReplicaServerImpl final : public ReplicaServer {
           revisions->size());
       service_.WithholdManifest(head->text);
       has_reduced_head_ = true;
-      StoreMarker(*repository_, kReducedHeadMarker).IgnoreError();
+      WriteFileDurably(repository_->file_system(), reduced_head_path_, "").IgnoreError();
     };
     StatusOr<CollectReport> report = CollectExpiredRevisions(
         repository_.get(),
@@ -211,15 +232,24 @@ class ReplicaServerImpl final : public ReplicaServer {
     // A collection could not mark from the incomplete manifest during its grace period.
     if (has_reduced_head_.exchange(false) &&
         repository_->retired_manifests().RemoveBefore(MonotonicTime::max()).ok()) {
-      RemoveMarker(*repository_, kReducedHeadMarker).IgnoreError();
+      repository_->file_system().RemoveFile(reduced_head_path_).IgnoreError();
+      repository_->file_system().SyncDirectory(repository_->state_directory()).IgnoreError();
     }
     service_.NotifyHeadChanged();
   }
 
-  void NotifyProgress() {
-    const MutexLock lock(mutex_);
-    has_new_progress_ |= membership_.IsAdmitted() || follower_.GetProgress().has_reached_origin;
-    progress_changed_.notify_all();
+  void ReportProgress() {
+    const MutexLock lock(progress_mutex_);
+    const FollowerProgress progress = follower_.GetProgress();
+    replication::UpstreamsPolled polled{
+        .urls = upstreams_.ListUrls(),
+        .has_tried_every_upstream = progress.has_tried_every_upstream,
+        .has_reached_origin = progress.has_reached_origin,
+        .has_reached_copy = progress.has_reached_copy};
+    for (const PeerStatus& upstream : progress.upstreams) {
+      if (upstream.error.empty()) polled.working_urls.push_back(upstream.url);
+    }
+    machine_.Dispatch(std::move(polled));
   }
 
   Status RepairObjects(const Manifest& manifest) {
@@ -251,61 +281,43 @@ class ReplicaServerImpl final : public ReplicaServer {
                                      [&](const Hash& hash) { return lost_hashes.contains(hash); });
   }
 
-  Status TryToCatchUp(const FollowerProgress& progress) {
-    ZENITH_RETURN_IF_ERROR(ValidateStoredManifest(*repository_, options_.trusted_root));
-    // An origin admits only a replica that holds every confirmed revision.
-    if (!membership_.IsAdmitted()) {
-      ZENITH_RETURN_IF_ERROR(catch_up_.TryToCatchUp(progress, service_.GetStatus()));
-    }
-    ZENITH_RETURN_IF_ERROR(synchronizer_.CompleteHead(upstreams_.ListUrls()));
-    return RepairHead();
-  }
-
-  Status RepairHead() {
+  replication::TaskFinished RepairHead() {
     const bool is_check_finished = scrubber_.HasCheckedHead();
     const SweepBlocker sweep_blocker(&repository_->leases());
     const Status repair = RepairObjects(repository_->GetHead()->manifest);
     // Serve despite kNotFound: no source has that object, so waiting would only keep the other
     // objects offline.
-    if (repair.ok() || absl::IsNotFound(repair)) {
-      is_store_checked_ = is_check_finished;
-      return OkStatus();
-    }
-    return UnavailableError("waiting for a source of {} absent or corrupt objects: {}",
-                            repository_->objects().GetCorruptCount(), repair);
+    if (repair.ok() || absl::IsNotFound(repair)) return {.is_store_checked = is_check_finished};
+    return {UnavailableError("waiting for a source of {} absent or corrupt objects: {}",
+                             repository_->objects().GetCorruptCount(), repair)};
   }
 
-  void CatchUpAndServe() {
-    scrubber_.WaitForStartupCheck();
-    LogThrottle log_throttle;
-    while (!stop_token_.stop_requested()) {
-      const FollowerProgress progress = follower_.GetProgress();
-      const Status status = TryToCatchUp(progress);
-      if (stop_token_.stop_requested()) return;
-      if (status.ok()) {
-        repository_->MarkCaughtUp();
-        RemoveMarker(*repository_, kFirstSyncMarker).IgnoreError();
-        is_stale_ = false;
-        service_.StartServing();
-        return LogInfo("caught up; serving revision {}", repository_->GetHead()->manifest.revision);
+  replication::TaskFinished RunTask(replication::RunTask task) {
+    using enum replication::RunTask::Type;
+    switch (task.type) {
+      case kValidateHead:
+        scrubber_.WaitForStartupCheck();
+        return {ValidateStoredManifest(*repository_, options_.trusted_root)};
+      case kSyncToResponses:
+        synchronizer_.SyncToResponses(task.query);
+        return {.query = std::move(task.query)};
+      case kCheckHead: {
+        const Status status = synchronizer_.CompleteHead(upstreams_.ListUrls());
+        return status.ok() ? RepairHead() : replication::TaskFinished{status};
       }
-      MutexLock lock(mutex_);
-      catch_up_status_ = status;
-      if (progress.has_tried_every_upstream && log_throttle.ShouldLog(status))
-        LogInfo("not serving yet: {}", status);
-      progress_changed_.wait_for(lock, stop_token_, replica_tuning::kCatchUpRetryDelay,
-                                 [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-                                   return std::exchange(has_new_progress_, false);
-                                 });
+      case kRepairHead:
+        return scrubber_.HasCheckedHead() ? RepairHead() : replication::TaskFinished();
+      case kMarkCaughtUp:
+        repository_->MarkCaughtUp();
+        return {};
+      default:
+        return {InternalError("task {} is not one of a replica", static_cast<int>(task.type))};
     }
   }
 
-  // A large tree is served before its check at start has finished, but confirms only afterwards.
-  void WaitForStoreCheck() {
-    while (!is_store_checked_ &&
-           SleepUnlessStopped(replica_tuning::kCatchUpRetryDelay, stop_token_)) {
-      if (scrubber_.HasCheckedHead()) RepairHead().IgnoreError();
-    }
+  StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& request) {
+    return synchronizer_.FetchOwnNodeStatus(*http_, request.url, {.timeout = request.timeout},
+                                            stop_token_);
   }
 
   void UpdateGauges() const {
@@ -322,22 +334,32 @@ class ReplicaServerImpl final : public ReplicaServer {
   const std::unique_ptr<HttpClient> http_;
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
-  std::atomic<bool> is_stale_ =
-      repository_->IsRestoredCopy() || HasMarker(*repository_, kFirstSyncMarker);
-  const std::string default_name_ =
-      LoadDefaultReplicaName(*repository_, is_stale_, options_.listen_address.port);
-  std::atomic<bool> has_reduced_head_ = HasMarker(*repository_, kReducedHeadMarker);
-  std::atomic<bool> is_store_checked_ = false;
+  const std::string instance_ = GenerateNonce();
+  // The file marks a full replica that has deleted the expired revisions of its manifest.
+  const std::string reduced_head_path_ = repository_->state_directory() + "/reduced-head";
+  std::atomic<bool> has_reduced_head_ =
+      !absl::IsNotFound(repository_->file_system().GetFileInfo(reduced_head_path_).status());
 
-  mutable Mutex mutex_;
-  Status catch_up_status_ ABSL_GUARDED_BY(mutex_) = UnavailableError("syncing with the upstreams");
-  bool has_new_progress_ ABSL_GUARDED_BY(mutex_) = false;
-  std::condition_variable_any progress_changed_;
+  Mutex progress_mutex_;  // Keeps the reports of several upstreams in order.
+  Mutex offer_mutex_;
+  uint64_t next_offer_id_ ABSL_GUARDED_BY(offer_mutex_) = 0;
+  // The responder and nonce of each offer that the machine has not answered.
+  std::map<uint64_t, std::pair<HttpResponder, std::string>> offer_requests_
+      ABSL_GUARDED_BY(offer_mutex_);
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
-  EpochStore epochs_{repository_.get()};
-  ReplicaNameStore replica_names_{repository_.get()};
-  Membership membership_{repository_.get(), &epochs_, is_stale_};
+  MachineDriver<ReplicaState> machine_{
+      repository_.get(),
+      ReplicaState({.instance = instance_,
+                    .url = options_.url,
+                    .default_name = MakeDefaultName(options_),
+                    .is_restored_copy = repository_->IsRestoredCopy(),
+                    .allows_old_manifest = options_.allows_old_manifest},
+                   MigrateNodeRecord(*repository_)),
+      {.request_status = std::bind_front(&ReplicaServerImpl::RequestStatus, this),
+       .run_task = std::bind_front(&ReplicaServerImpl::RunTask, this),
+       .answer_offer = std::bind_front(&ReplicaServerImpl::AnswerOffer, this),
+       .on_change = [this] { service_.UpdateServingGauge(); }}};
   UpstreamList upstreams_{repository_.get(), options_.upstream_urls, options_.trusted_root};
   Synchronizer synchronizer_{
       repository_.get(),
@@ -346,12 +368,14 @@ class ReplicaServerImpl final : public ReplicaServer {
        .stop_token = stop_token_,
        .on_head_changed = [this] { HandleNewHead(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairBeforeAdoption, this)}};
-  CatchUp catch_up_{repository_.get(), &synchronizer_, &epochs_,
-                    &membership_,      http_.get(),    &upstreams_};
   ObjectRepairer repairer_{
-      &repository_->objects(), http_.get(), [this] { return catch_up_.ListSourceUrls(); },
+      &repository_->objects(), http_.get(), [this] { return ListSourceUrls(); },
       /*is_origin=*/false,     stop_token_, [this] { return ListFallbackUrls(); }};
-  RepositoryService service_{repository_.get(), &repairer_, kReplicaRole,
+  RepositoryService service_{repository_.get(),
+                             &repairer_,
+                             kReplicaRole,
+                             instance_,
+                             [this] { return IsServing(); },
                              [this](NodeStatus& status) { AddStatus(status); },
                              options_.replica_key};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
@@ -361,7 +385,7 @@ class ReplicaServerImpl final : public ReplicaServer {
                              &upstreams_,
                              service_.instance(),
                              options_.sync_interval,
-                             [this] { NotifyProgress(); },
+                             [this] { ReportProgress(); },
                              stop_token_};
   ReplicaCollector collector_{repository_.get(),
                               options_.gc_interval,
@@ -372,7 +396,6 @@ class ReplicaServerImpl final : public ReplicaServer {
   TraceMirror traces_{*repository_, *http_, upstreams_, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;
-  std::jthread catch_up_thread_;
   std::jthread upstream_thread_;
   std::jthread revocation_thread_;
   std::jthread gauge_thread_;
@@ -391,11 +414,6 @@ StatusOr<std::unique_ptr<ReplicaServer>> ReplicaServer::Start(ReplicaOptions opt
   }
   ZENITH_ASSIGN_OR_RETURN(auto repository,
                           Repository::Open(&GetRealFileSystem(), options.directory));
-  if (repository->GetHead() == nullptr)
-    ZENITH_RETURN_IF_ERROR(StoreMarker(*repository, kFirstSyncMarker));
-  // A replica with a full disk must still serve and collect.
-  if (const Status status = StoreMarker(*repository, kFollowerMarker); !status.ok())
-    LogWarning("{}", status);
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
   auto server = std::make_unique<ReplicaServerImpl>(std::move(options), std::move(repository),
                                                     std::move(http));

@@ -22,6 +22,7 @@ struct ReplicaOptions {
   std::string url;  // Normalized. If not empty, the origin's --replica option for this replica.
   std::vector<std::string> upstream_urls;  // Normalized. At least one.
   bool follows_published_replicas = true;  // Applies to a mirror only.
+  bool allows_old_manifest = false;        // See ReplicaConfig.
   Duration sync_interval = std::chrono::seconds(10);
   int parallel_request_count = kDefaultParallelRequestCount;
   Duration gc_interval = std::chrono::days(1);  // Zero: never.

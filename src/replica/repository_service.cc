@@ -63,13 +63,15 @@ std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
 }
 
 RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* repairer,
-                                     std::string_view role,
+                                     std::string_view role, std::string instance,
+                                     std::function<bool()> is_serving,
                                      std::function<void(NodeStatus&)> add_status,
                                      std::optional<PrivateKey> status_key)
     : repository_(*repository),
       repairer_(*repairer),
       role_(role),
-      instance_(GenerateNonce()),
+      instance_(std::move(instance)),
+      is_serving_(std::move(is_serving)),
       add_status_(std::move(add_status)),
       status_key_(std::move(status_key)),
       object_pool_("serve", replica_tuning::kObjectThreadCount) {
@@ -101,16 +103,6 @@ void RepositoryService::HandleRequest(const HttpRequest& request, const HttpResp
   }
 }
 
-void RepositoryService::StartServing() {
-  ZENITH_CHECK(repository_.GetHead() != nullptr);
-  if (!is_serving_.exchange(true)) NotifyHeadChanged();
-}
-
-void RepositoryService::StopServing() {
-  is_serving_ = false;
-  UpdateServingGauge();
-}
-
 void RepositoryService::WithholdManifest(std::string manifest_text) {
   const MutexLock lock(withheld_mutex_);
   withheld_manifest_ = std::move(manifest_text);
@@ -128,7 +120,7 @@ Status RepositoryService::CheckHeadIsComplete() const {
 
 void RepositoryService::UpdateServingGauge() const {
   static Gauge& serving = GetGauge("zenith_repository_serving", "1 if the manifest is served.");
-  serving.Set(is_serving_ && CheckHeadIsComplete().ok() ? 1 : 0);
+  serving.Set(is_serving_() && CheckHeadIsComplete().ok() ? 1 : 0);
 }
 
 void RepositoryService::NotifyHeadChanged() {
@@ -151,7 +143,6 @@ NodeStatus RepositoryService::GetStatus() const {
   status.role = role_;
   status.instance = instance_;
   status.unix_seconds = GetUnixSeconds();
-  status.is_serving = is_serving_;
   status.corrupt_object_count = repository_.objects().GetCorruptCount();
   status.purge_revision = purge_sweeper_.GetCompletedRevision();
   if (const auto head = repository_.GetHead()) {
@@ -166,7 +157,7 @@ NodeStatus RepositoryService::GetStatus() const {
 }
 
 HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) const {
-  if (!is_serving_) {
+  if (!is_serving_()) {
     return MakeErrorResponse(UnavailableError("this {} has not caught up since its start", role_));
   }
   if (const Status status = CheckHeadIsComplete(); !status.ok()) return MakeErrorResponse(status);
@@ -202,7 +193,7 @@ void RepositoryService::RespondToWaiter(const Waiter& waiter) const {
 void RepositoryService::RespondOrWait(const HttpRequest& request, const Waiter& waiter) {
   const std::optional<LongPoll> poll = ParseLongPoll(request);
   MutexLock lock(mutex_);
-  if (!poll || !is_serving_ || repository_.GetHead()->manifest.revision > poll->after_revision) {
+  if (!poll || !is_serving_() || repository_.GetHead()->manifest.revision > poll->after_revision) {
     lock.unlock();
     return RespondToWaiter(waiter);
   }

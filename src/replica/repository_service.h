@@ -1,7 +1,6 @@
 // The read protocol of an origin or a replica: the manifest, objects and the status.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -31,23 +30,22 @@ inline constexpr std::string_view kDigestHeader = "Zenith-Digest";
 std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
                                   std::string_view manifest_text);
 
-// Objects and the status are served from the start, the manifest only after StartServing. An object
+// Objects and the status are served from the start, the manifest only while `is_serving`. An object
 // is verified before it is sent; one that is absent or corrupt is fetched from another node first.
 // Thread-safe. The HTTP server must stop before this is destroyed.
 class RepositoryService {
  public:
   // `add_status` fills in what only the role knows. It runs after the head has been read, which the
-  // replication protocol relies on, and must not block. `status_key` signs the status.
+  // replication protocol relies on, and like `is_serving` must not block. `status_key` signs the
+  // status.
   RepositoryService(Repository* repository, ObjectRepairer* repairer, std::string_view role,
+                    std::string instance, std::function<bool()> is_serving,
                     std::function<void(NodeStatus&)> add_status,
                     std::optional<PrivateKey> status_key = std::nullopt);
 
   // Answers any request, with an error if it is not part of the read protocol. Never blocks.
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
 
-  void StartServing();
-  void StopServing();
-  bool IsServing() const { return is_serving_; }
   // Declares that the objects of `manifest_text` are about to be deleted.
   void WithholdManifest(std::string manifest_text);
   // Fails while a replica withholds its manifest: after WithholdManifest, or because it lacks an
@@ -80,9 +78,9 @@ class RepositoryService {
   ObjectRepairer& repairer_;
   const std::string role_;
   const std::string instance_;
+  const std::function<bool()> is_serving_;
   const std::function<void(NodeStatus&)> add_status_;
   const std::optional<PrivateKey> status_key_;
-  std::atomic<bool> is_serving_ = false;
   TimestampStore timestamps_{&repository_};
   PurgeSweeper purge_sweeper_{&repository_};
 

@@ -11,10 +11,9 @@ namespace zenith {
 bool IsKeyListConfirmed(HttpClient& http, std::span<const std::string> upstream_urls,
                         const ObjectRef& key_list, const std::stop_token& stop_token) {
   const auto query_holders = [&](std::span<const std::string> urls) {
-    const auto is_sufficient = [](std::span<const NodeResponse>) { return false; };
-    StatusQueryResult query = QueryNodes(http, urls, {}, is_sufficient, stop_token);
+    StatusQueryResult query = QueryNodes(http, urls, stop_token);
     std::erase_if(query.responses, [&](const NodeResponse& response) {
-      return DecodeManifest(response.status.manifest).value_or(Manifest()).key_list != key_list;
+      return response.status.decoded_manifest.key_list != key_list;
     });
     return query.responses;
   };

@@ -1,10 +1,8 @@
 #include "replica/status_query.h"
 
-#include <algorithm>
-#include <condition_variable>
-
 #include "base/mutex.h"
-#include "replica/epoch_store.h"
+#include "base/thread_pool.h"
+#include "replica/epoch_offer_message.h"
 #include "replica/tuning.h"
 
 namespace zenith {
@@ -27,33 +25,6 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
   return result;
 }
 
-StatusOr<NodeStatus> DecodeResponse(const StatusOr<HttpClientResponse>& response,
-                                    std::string_view nonce,
-                                    const std::optional<RepositoryIdentity>& repository,
-                                    const StatusSignaturePolicy& policy) {
-  ZENITH_RETURN_IF_ERROR(response.status());
-  ZENITH_RETURN_IF_ERROR(response->ToStatus());
-  ZENITH_ASSIGN_OR_RETURN(NodeStatus status, DecodeNodeStatus(response->body, nonce));
-  ZENITH_RETURN_IF_ERROR(CheckRepositoryIdentity(status, repository));
-  status.is_signed = policy.VerifySignature(
-      response->headers.Get(kStatusSignatureHeader).value_or(""), nonce, response->body);
-  ZENITH_RETURN_IF_ERROR(policy.CheckStatus(status.is_signed));
-  return status;
-}
-
-// The state that QueryNodes shares with its callbacks.
-struct QueryProgress {
-  void Record(const std::string& url, StatusOr<NodeStatus> status) {
-    const MutexLock lock(mutex);
-    query.AddResult(url, std::move(status));
-    changed.notify_all();
-  }
-
-  Mutex mutex;
-  std::condition_variable_any changed;
-  StatusQueryResult query ABSL_GUARDED_BY(mutex);
-};
-
 }  // namespace
 
 Status CheckRepositoryIdentity(const NodeStatus& status,
@@ -69,39 +40,28 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const StatusRequest& request,
                                      const std::stop_token& stop_token) {
   const std::string nonce = GenerateNonce();
-  return DecodeResponse(http.Send(MakeHttpRequest(url, request, nonce), stop_token), nonce,
-                        request.repository, request.signature_policy);
+  ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response,
+                          http.Send(MakeHttpRequest(url, request, nonce), stop_token));
+  ZENITH_RETURN_IF_ERROR(response.ToStatus());
+  ZENITH_ASSIGN_OR_RETURN(NodeStatus status, DecodeNodeStatus(response.body, nonce));
+  ZENITH_RETURN_IF_ERROR(CheckRepositoryIdentity(status, request.repository));
+  status.is_signed = VerifyStatusSignature(
+      request.replica_keys, response.headers.Get(kStatusSignatureHeader).value_or(""), nonce,
+      response.body);
+  return status;
 }
 
-StatusQueryResult QueryNodes(
-    HttpClient& http, std::span<const std::string> urls, const StatusRequest& request,
-    const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
-    const std::stop_token& stop_token) {
-  const auto progress = std::make_shared<QueryProgress>();
-  std::vector<std::shared_ptr<HttpCall>> calls;
-  for (const std::string& url : urls) {
-    const std::string nonce = GenerateNonce();
-    calls.push_back(http.Start(
-        MakeHttpRequest(url, request, nonce),
-        [progress, url, nonce, repository = request.repository,
-         policy = request.signature_policy](const StatusOr<HttpClientResponse>& response) {
-          progress->Record(url, DecodeResponse(response, nonce, repository, policy));
-        }));
-  }
-  MutexLock lock(progress->mutex);
-  const auto is_finished = [&] {
-    progress->mutex.AssumeHeld();
-    return progress->query.responses.size() + progress->query.errors.size() == urls.size();
-  };
-  progress->changed.wait(lock, stop_token, [&] {
-    progress->mutex.AssumeHeld();
-    return is_finished() || is_sufficient(progress->query.responses);
-  });
-  progress->changed.wait_for(lock, stop_token, replica_tuning::kLateStatusTimeout, is_finished);
-  StatusQueryResult result = progress->query;
-  lock.unlock();
-  for (const auto& call : calls) call->Cancel();
-  return result;
+StatusQueryResult QueryNodes(HttpClient& http, std::span<const std::string> urls,
+                             const std::stop_token& stop_token) {
+  Mutex mutex;
+  StatusQueryResult query;
+  RunInParallel(urls.size(), kMaxPublishedReplicaCount, [&](size_t index) {
+    StatusOr<NodeStatus> status = FetchNodeStatus(http, urls[index], {}, stop_token);
+    const MutexLock lock(mutex);
+    query.AddResult(urls[index], std::move(status));
+    return OkStatus();
+  }).IgnoreError();
+  return query;
 }
 
 }  // namespace zenith

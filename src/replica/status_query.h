@@ -1,7 +1,6 @@
 // Requests the status of one node, or of several at once.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -21,7 +20,7 @@ struct StatusRequest {
   std::optional<LongPoll> long_poll;
   std::chrono::milliseconds timeout{5'000};
   std::optional<RepositoryIdentity> repository;  // If set, the status of another one is an error.
-  StatusSignaturePolicy signature_policy;
+  std::vector<PublicKey> replica_keys;           // See NodeStatus::is_signed.
 };
 
 // Fails if `status` is that of a node of another repository than `expected`.
@@ -32,11 +31,8 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
                                      const StatusRequest& request,
                                      const std::stop_token& stop_token);
 
-// Sends `request` to all `urls` at once, and waits for their statuses. Once
-// `is_sufficient` accepts the responses so far, the others get only a moment longer.
-StatusQueryResult QueryNodes(
-    HttpClient& http, std::span<const std::string> urls, const StatusRequest& request,
-    const std::function<bool(std::span<const NodeResponse>)>& is_sufficient,
-    const std::stop_token& stop_token);
+// Requests the status of all `urls` at once, and waits for each.
+StatusQueryResult QueryNodes(HttpClient& http, std::span<const std::string> urls,
+                             const std::stop_token& stop_token);
 
 }  // namespace zenith

@@ -8,7 +8,7 @@
 #include "base/metrics.h"
 #include "base/mutex.h"
 #include "catalog/revision_index.h"
-#include "replica/epoch_store.h"
+#include "replica/record_file.h"
 #include "replica/tuning.h"
 #include "replica/verified_head.h"
 #include "replication/sync_order.h"
@@ -45,9 +45,9 @@ class ByteBudget {
 StatusOr<bool> HasLostKeyList(const Manifest& manifest, Repository& repository,
                               std::span<const EpochHistory> peer_histories) {
   std::vector<EpochHistory> histories(peer_histories.begin(), peer_histories.end());
-  const EpochStore epochs(&repository);
-  if (const auto own_history = epochs.GetHistory()) histories.push_back(*own_history);
-  if (histories.empty() && epochs.was_corrupt()) {
+  const replication::NodeRecord record = ReadNodeRecord(repository);
+  if (record.epoch && record.key_list) histories.push_back({*record.epoch, *record.key_list});
+  if (histories.empty() && record.IsEpochLost()) {
     return UnavailableError(
         "revision {} would void the stored revision, and the epoch record is unreadable",
         manifest.revision);
@@ -243,38 +243,27 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   return has_lost_change ? OkStatus() : RecordLostKeyChanges(repository_, *candidate);
 }
 
-Status Synchronizer::VerifyResponse(const NodeResponse& response) {
-  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(response.status.manifest));
+Status Synchronizer::VerifyManifestOf(const std::string& url, const NodeStatus& status) {
+  if (!status.revision) return UnavailableError("the node has no manifest yet");
   const MutexLock lock(mutex_);
-  ZENITH_RETURN_IF_ERROR(SelectSources({response.url}));
+  ZENITH_RETURN_IF_ERROR(SelectSources({url}));
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
-  return VerifyCandidate(response.status.manifest, manifest, {}).status();
+  return VerifyCandidate(status.manifest, status.decoded_manifest, {}).status();
 }
 
-StatusQueryResult Synchronizer::QueryOwnNodes(
-    HttpClient& http, std::span<const std::string> urls, StatusRequest request,
-    const std::function<bool(std::span<const NodeResponse>)>& is_sufficient) {
+StatusOr<NodeStatus> Synchronizer::FetchOwnNodeStatus(HttpClient& http, const std::string& url,
+                                                      StatusRequest request,
+                                                      const std::stop_token& stop_token) {
   if (const auto head = repository_.GetHead()) request.repository = head->identity;
-  const auto query_nodes = [&] {
-    return QueryNodes(http, urls, request, is_sufficient, options_.stop_token);
-  };
-  StatusQueryResult query = query_nodes();
-  if (request.repository) return query;
-  for (const NodeResponse& response : query.responses) {
-    if (!response.status.repository) continue;
-    const Status status = response.status.revision
-                              ? VerifyResponse(response)
-                              : UnavailableError("the node has no manifest yet");
-    if (status.ok()) {
-      request.repository = response.status.repository;
-      return query_nodes();
-    }
-    query.errors.push_back(fmt::format("{}: {}", response.url, status));
+  ZENITH_ASSIGN_OR_RETURN(NodeStatus status, FetchNodeStatus(http, url, request, stop_token));
+  if (request.repository || !status.repository) return status;
+  const MutexLock lock(identity_mutex_);
+  if (!learned_identity_) {
+    ZENITH_RETURN_IF_ERROR(VerifyManifestOf(url, status));
+    learned_identity_ = status.repository;
   }
-  std::erase_if(query.responses, [](const NodeResponse& response) {
-    return response.status.repository.has_value();
-  });
-  return query;
+  ZENITH_RETURN_IF_ERROR(CheckRepositoryIdentity(status, learned_identity_));
+  return status;
 }
 
 void Synchronizer::SyncToResponses(StatusQueryResult& query) {

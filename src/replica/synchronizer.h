@@ -51,11 +51,10 @@ class Synchronizer {
   Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
                 size_t source_index, std::span<const EpochHistory> peer_histories = {});
 
-  // QueryNodes without the nodes of other repositories. An empty repository takes its identity from
-  // a response whose manifest it can verify, and without one, accepts only empty nodes.
-  StatusQueryResult QueryOwnNodes(
-      HttpClient& http, std::span<const std::string> urls, StatusRequest request,
-      const std::function<bool(std::span<const NodeResponse>)>& is_sufficient);
+  // FetchNodeStatus that fails for a node of another repository. An empty repository takes its
+  // identity from the first manifest that it can verify, and until then accepts only empty nodes.
+  StatusOr<NodeStatus> FetchOwnNodeStatus(HttpClient& http, const std::string& url,
+                                          StatusRequest request, const std::stop_token& stop_token);
 
   // Syncs to the manifests of `query`, and sorts its responses newest first. Moves each response
   // that the repository cannot catch up with to the query's errors, so that it does not count
@@ -102,7 +101,7 @@ class Synchronizer {
   StatusOr<std::optional<VerifiedManifest>> VerifyCandidate(
       std::string_view manifest_text, const Manifest& manifest,
       std::span<const EpochHistory> peer_histories) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Status VerifyResponse(const NodeResponse& response);
+  Status VerifyManifestOf(const std::string& url, const NodeStatus& status);
   Status FetchAndCommit(std::string_view manifest_text);
 
   Repository& repository_;
@@ -118,6 +117,9 @@ class Synchronizer {
   mutable Mutex key_list_mutex_;
   std::optional<ObjectRef> ignored_key_list_ ABSL_GUARDED_BY(key_list_mutex_);
   ObjectRef confirmed_key_list_ ABSL_GUARDED_BY(key_list_mutex_);
+
+  Mutex identity_mutex_;
+  std::optional<RepositoryIdentity> learned_identity_ ABSL_GUARDED_BY(identity_mutex_);
 
   mutable Mutex missing_object_mutex_;
   std::optional<Hash> missing_object_ ABSL_GUARDED_BY(missing_object_mutex_);

@@ -28,12 +28,6 @@ inline constexpr uint64_t kBytesInFlightPerRequest = 768 * kKiB;
 inline constexpr Duration kFirstUpstreamRetryDelay = 50ms;
 inline constexpr Duration kMaxPollRetryDelay = 500ms;
 inline constexpr Duration kMaxSyncRetryDelay = 5s;
-// Between two rounds of status queries by a replica that has not caught up since its start.
-inline constexpr Duration kCatchUpRetryDelay = 250ms;
-// How often a replica that has an epoch and is no voter checks whether it has become a mirror.
-inline constexpr Duration kMembershipCheckInterval = 2s;
-// How often a mirror that knows the confirming replicas asks its upstreams for them again.
-inline constexpr Duration kDiscoveryInterval = 1min;
 // Between two attempts to prove that an ignored revocation is confirmed.
 inline constexpr Duration kRevocationCheckInterval = 1s;
 // How soon a replica follows a change of the published replicas.
@@ -44,8 +38,6 @@ inline constexpr Duration kUpstreamUpdateInterval = 250ms;
 // For connecting, and for the response after the wait of a long poll.
 inline constexpr std::chrono::milliseconds kPollResponseTimeout{3'000};
 inline constexpr std::chrono::milliseconds kStatusConnectTimeout{3'000};
-// How long a query waits for the remaining servers once it has enough responses.
-inline constexpr std::chrono::milliseconds kLateStatusTimeout{500};
 // A reader waits for the repair, and has other replicas to turn to.
 inline constexpr std::chrono::milliseconds kRepairConnectTimeout{2'000};
 inline constexpr std::chrono::milliseconds kRepairStallTimeout{3'000};

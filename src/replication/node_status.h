@@ -56,7 +56,7 @@ struct NodeStatus {
   bool is_epoch_unverified = false;
   // Not encoded. A voter has stored another list of replicas than that of its admission.
   bool is_list_changing = false;
-  // Not encoded. A key of the request's StatusSignaturePolicy has signed this status.
+  // Not encoded. A replica key of the requester has signed this status.
   bool is_signed = false;
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.

@@ -48,8 +48,8 @@ class Programs:
         node.binary = self.install_old_version(node.name)
         self.new_arguments[node.name] = list(node.arguments)
         if node.role == "origin":
-            # The earlier release's `zenith init` does not write this marker.
-            (node.data_directory / "state/signed-statuses").unlink()
+            # The earlier release's `zenith init` writes no record, and requires no signatures.
+            (node.data_directory / "state/epoch").unlink()
             publish_help = try_zenith("publish", "--help", binary=node.binary).stdout
             if "--allow-unverified-origin" not in publish_help:
                 UNSIGNED_ORIGIN.set()

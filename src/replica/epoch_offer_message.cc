@@ -1,8 +1,7 @@
-#include "replica/epoch_store.h"
+#include "replica/epoch_offer_message.h"
 
 #include <algorithm>
 
-#include "base/logging.h"
 #include "replica/signed_message.h"
 #include "replica/verified_head.h"
 #include "replication/json_decoding.h"
@@ -11,7 +10,6 @@ namespace zenith {
 namespace {
 
 constexpr std::string_view kOfferType = "zenith-epoch 1";
-constexpr std::string_view kFileType = "zenith-epoch-record 1";
 // In hexadecimal, these fit into the 8 MiB that every release accepts as a request body.
 constexpr uint64_t kMaxIncludedKeyListBytes = 3840 * kKiB;
 constexpr size_t kMaxIncludedKeyListCount = 1024;
@@ -32,16 +30,6 @@ StatusOr<EpochOffer> DecodeRecord(const nlohmann::json& value) {
   ZENITH_ASSIGN_OR_RETURN(offer.key_list, DecodeOptionalHash(value, "key_list"));
   ZENITH_ASSIGN_OR_RETURN(offer.repository, DecodeRepositoryIdentity(value));
   return offer;
-}
-
-std::string MakeFileHeader(std::string_view body) {
-  return fmt::format("{} {}\n", kFileType, ComputeHash(body));
-}
-
-StatusOr<EpochOffer> DecodeFile(std::string_view text) {
-  const std::string_view body = text.substr(text.find('\n') + 1);
-  if (!text.starts_with(MakeFileHeader(body))) return DataLossError("wrong header or checksum");
-  return DecodeJson<EpochOffer>("epoch record", body, DecodeRecord);
 }
 
 // Returns the list `newest`, and its predecessors back to the last list of the oldest root key
@@ -163,75 +151,6 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
     return offer;
   };
   return DecodeJson<EpochOffer>("epoch offer", envelope.payload, verify, kMaxOfferValueCount);
-}
-
-EpochStore::EpochStore(Repository* repository)
-    : repository_(*repository), path_(repository->state_directory() + "/epoch") {
-  const StatusOr<std::string> text = ReadFile(repository_.file_system(), path_, kMiB);
-  const StatusOr<EpochOffer> record = text.ok() ? DecodeFile(*text) : text.status();
-  if (record.ok()) {
-    epoch_ = record->epoch;
-    key_list_ = record->key_list;
-    identity_ = record->repository;
-    replica_urls_ = record->replica_urls;
-  } else if (!absl::IsNotFound(record.status())) {
-    was_corrupt_ = true;
-    LogError("ignoring the epoch record {}: {}", Quote(path_), record.status());
-  }
-}
-
-std::optional<Epoch> EpochStore::GetEpoch() const {
-  const MutexLock lock(mutex_);
-  return epoch_;
-}
-
-std::optional<EpochHistory> EpochStore::GetHistory() const {
-  const MutexLock lock(mutex_);
-  if (!epoch_ || !key_list_) return std::nullopt;
-  return EpochHistory{*epoch_, *key_list_};
-}
-
-std::vector<std::string> EpochStore::GetReplicaUrls() const {
-  const MutexLock lock(mutex_);
-  return replica_urls_;
-}
-
-std::optional<RepositoryIdentity> EpochStore::GetRepositoryIdentity() const {
-  const MutexLock lock(mutex_);
-  return identity_;
-}
-
-Status EpochStore::WriteRecord(const EpochOffer& offer) {
-  const std::string body = SerializeJson(EncodeRecord(offer)) + "\n";
-  ZENITH_RETURN_IF_ERROR(
-      WriteFileDurably(repository_.file_system(), path_, MakeFileHeader(body) + body));
-  const MutexLock lock(mutex_);
-  epoch_ = offer.epoch;
-  key_list_ = offer.key_list;
-  identity_ = offer.repository;
-  replica_urls_ = offer.replica_urls;
-  return OkStatus();
-}
-
-Status EpochStore::Store(const EpochOffer& offer) {
-  const MutexLock write_lock(write_mutex_);
-  EpochOffer record = offer;
-  if (const auto head = repository_.GetHead()) record.key_list = head->manifest.key_list.hash;
-  return WriteRecord(record);
-}
-
-StatusOr<bool> EpochStore::Accept(const EpochOffer& offer) {
-  const MutexLock write_lock(write_mutex_);
-  const std::optional<Epoch> stored = GetEpoch();
-  if (stored == offer.epoch) return true;
-  if (stored && !CanReplaceEpoch(*stored, offer.epoch)) return false;
-  const uint64_t max_limit =
-      stored ? std::min(stored->limit + kMaxLimitIncrease, kMaxEpochLimit) : kMaxEpochLimit / 2;
-  if (offer.epoch.limit > max_limit) {
-    return InvalidArgumentError("the epoch's limit {} exceeds {}", offer.epoch.limit, max_limit);
-  }
-  ZENITH_RETURN_IF_ERROR(WriteRecord(offer));
-  return true;
 }
 
 }  // namespace zenith

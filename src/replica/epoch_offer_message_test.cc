@@ -1,7 +1,6 @@
-#include "replica/epoch_store.h"
+#include "replica/epoch_offer_message.h"
 
 #include "base/testing/faulty_file_system.h"
-#include "base/testing/golden.h"
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
 #include "replica/signed_message.h"
@@ -12,7 +11,7 @@
 namespace zenith {
 namespace {
 
-class EpochStoreTest : public testing::Test {
+class EpochOfferTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK(origin_->Commit(publisher_.Publish({}), publisher_.GetSyncOptions()));
@@ -53,34 +52,7 @@ class EpochStoreTest : public testing::Test {
       {.id = 7, .first_revision = 1, .limit = 1000}, {"http://a", "http://b"}, "instance"};
 };
 
-TEST_F(EpochStoreTest, AcceptedRecordSurvivesPowerLoss) {
-  EXPECT_TRUE(EpochStore(replica_.get()).Accept(offer_).value());
-  file_system_.SimulatePowerLoss();
-  EXPECT_EQ(EpochStore(replica_.get()).GetEpoch(), offer_.epoch);
-}
-
-TEST_F(EpochStoreTest, ReadsGoldenRecordAndIgnoresCorruptOne) {
-  ASSERT_OK(EpochStore(replica_.get()).Store(offer_));
-  const std::string path = replica_->state_directory() + "/epoch";
-  std::string text = LoadGoldenFile("epoch.v1", ReadFile(file_system_, path, kKiB).value());
-  ASSERT_OK(WriteFileDurably(file_system_, path, text));
-  EXPECT_EQ(EpochStore(replica_.get()).GetEpoch(), offer_.epoch);
-  EXPECT_EQ(EpochStore(replica_.get()).GetReplicaUrls(), offer_.replica_urls);
-  text.replace(text.rfind("1000"), 4, "1001");
-  ASSERT_OK(WriteFileDurably(file_system_, path, text));
-  EXPECT_EQ(EpochStore(replica_.get()).GetEpoch(), std::nullopt);
-}
-
-TEST_F(EpochStoreTest, RefusesRivalEpochAndHugeLimit) {
-  EpochStore store(replica_.get());
-  ASSERT_OK(store.Accept(offer_));
-  EXPECT_FALSE(store.Accept({{.id = 8, .limit = 2000, .replaceable_limit = 999}}).value());
-  EXPECT_THAT(store.Accept({{.id = 8, .limit = kMaxEpochLimit, .replaceable_limit = 1000}}),
-              HasError(StatusCode::kInvalidArgument, "exceeds"));
-  EXPECT_EQ(store.GetEpoch(), offer_.epoch);
-}
-
-TEST_F(EpochStoreTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
+TEST_F(EpochOfferTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
   const PublicKey root = publisher_.root_key().public_key();
   const std::string genuine = EncodeEpochOffer(offer_, *origin_, publisher_.signing_key()).value();
   EXPECT_EQ(VerifyEpochOffer(genuine, *replica_, root).value().admitted_instance, "instance");
@@ -97,7 +69,7 @@ TEST_F(EpochStoreTest, EmptyReplicaAcceptsOffersOnlyFromSigningKey) {
   }
 }
 
-TEST_F(EpochStoreTest, RetiredRootKeyAuthorizesNoOffer) {
+TEST_F(EpochOfferTest, RetiredRootKeyAuthorizesNoOffer) {
   const PrivateKey& old_root = publisher_.root_key();
   const PrivateKey new_root = PrivateKey::Generate();
   const std::string first_manifest = origin_->GetHead()->text;
@@ -127,7 +99,7 @@ TEST_F(EpochStoreTest, RetiredRootKeyAuthorizesNoOffer) {
   EXPECT_OK(VerifyOfferOf(other_key)) << "the repeated rotation";
 }
 
-TEST_F(EpochStoreTest, EmptyReplicaFollowsRotationsOfTheRootKey) {
+TEST_F(EpochOfferTest, EmptyReplicaFollowsRotationsOfTheRootKey) {
   const PrivateKey second_root = PrivateKey::Generate();
   const PrivateKey third_root = PrivateKey::Generate();
   const PrivateKey key = PrivateKey::Generate();
@@ -137,7 +109,7 @@ TEST_F(EpochStoreTest, EmptyReplicaFollowsRotationsOfTheRootKey) {
   EXPECT_OK(VerifyOfferOf(key));
 }
 
-TEST_F(EpochStoreTest, RefusesOfferWithTooManyValuesBeforeParsingIt) {
+TEST_F(EpochOfferTest, RefusesOfferWithTooManyValuesBeforeParsingIt) {
   std::string payload = "[{}";
   for (int index = 0; index < 100'000; ++index) payload += ",{}";
   const std::string message =
@@ -146,13 +118,7 @@ TEST_F(EpochStoreTest, RefusesOfferWithTooManyValuesBeforeParsingIt) {
               HasError(StatusCode::kDataLoss, "more than 65536 values"));
 }
 
-TEST_F(EpochStoreTest, RecordKeepsTheKeyListOfItsOrigin) {
-  ASSERT_OK(EpochStore(origin_.get()).Store(offer_));
-  EXPECT_EQ(EpochStore(origin_.get()).GetHistory().value().key_list,
-            origin_->GetHead()->manifest.key_list.hash);
-}
-
-TEST_F(EpochStoreTest, StatusIsRefusedIfCorruptOrReplayed) {
+TEST_F(EpochOfferTest, StatusIsRefusedIfCorruptOrReplayed) {
   const NodeStatus status{.role = "replica",
                           .manifest = origin_->GetHead()->text,
                           .epoch = offer_.epoch,

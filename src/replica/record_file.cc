@@ -1,0 +1,104 @@
+#include "replica/record_file.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/logging.h"
+#include "base/text.h"
+#include "http/url.h"
+
+namespace zenith {
+namespace {
+
+using replication::NodeRecord;
+using replication::Role;
+
+// By name. A file that cannot be read has an empty content.
+using OldFiles = std::map<std::string, std::string>;
+
+std::string GetStatePath(const Repository& repository, std::string_view name) {
+  return fmt::format("{}/{}", repository.state_directory(), name);
+}
+
+OldFiles ReadOldFiles(const Repository& repository) {
+  OldFiles files;
+  for (const char* name :
+       {"follower", "first-sync", "mirror", "confirmed", "unreviewed", "discovered-replicas"}) {
+    const auto text = ReadFile(repository.file_system(), GetStatePath(repository, name), kMiB);
+    if (!absl::IsNotFound(text.status())) files[name] = text.value_or("");
+  }
+  return files;
+}
+
+// A corrupt number stands for all revisions up to `head_revision`.
+void ApplyOldFiles(const OldFiles& files, uint64_t head_revision, NodeRecord& record) {
+  if (files.contains("follower") && !record.IsEpochLost()) {
+    record.role = record.epoch ? Role::kReplica : Role::kMirror;
+  }
+  if (files.contains("mirror")) record.role = Role::kMirror;
+  if (files.contains("first-sync")) record.phase = replication::SyncPhase::kFirstSync;
+  if (files.contains("confirmed")) {
+    record.confirmed_revision = std::max(
+        record.confirmed_revision, ParseUint64(files.at("confirmed")).value_or(head_revision));
+  }
+  if (files.contains("unreviewed")) {
+    std::vector<std::string_view> fields = SplitText(files.at("unreviewed"), ' ');
+    if (fields.size() != 2) fields = {"", ""};
+    record.review = {ParseUint64(fields[0]).value_or(0),
+                     ParseUint64(fields[1]).value_or(head_revision)};
+  }
+  if (files.contains("discovered-replicas")) {
+    record.discovered_urls.clear();
+    for (const std::string_view line : SplitText(files.at("discovered-replicas"), '\n')) {
+      if (NormalizeUrl(line).ok()) record.discovered_urls.emplace_back(line);
+    }
+  }
+}
+
+NodeRecord ReadRecord(const Repository& repository, const OldFiles& files) {
+  const std::string path = GetStatePath(repository, "epoch");
+  const StatusOr<std::string> text = ReadFile(repository.file_system(), path, kMiB);
+  const auto decoded = text.ok() ? replication::DecodeNodeRecord(*text) : text.status();
+  const auto head = repository.GetHead();
+  NodeRecord record;
+  if (decoded.ok() || absl::IsNotFound(decoded.status())) {
+    if (decoded.ok()) record = decoded->record;
+    // Those versions marked every directory but an origin's.
+    if (decoded.ok() ? decoded->has_only_epoch : head != nullptr) record.role = Role::kOrigin;
+  } else {
+    LogError("ignoring the epoch record {}: {}", Quote(path), decoded.status());
+    record = replication::MakeLostRecord();
+  }
+  ApplyOldFiles(files, head ? head->manifest.revision : 0, record);
+  return record;
+}
+
+}  // namespace
+
+NodeRecord ReadNodeRecord(const Repository& repository) {
+  return ReadRecord(repository, ReadOldFiles(repository));
+}
+
+Status WriteNodeRecord(const Repository& repository, const NodeRecord& record) {
+  return WriteFileDurably(repository.file_system(), GetStatePath(repository, "epoch"),
+                          replication::EncodeNodeRecord(record));
+}
+
+NodeRecord MigrateNodeRecord(const Repository& repository) {
+  const OldFiles files = ReadOldFiles(repository);
+  NodeRecord record = ReadRecord(repository, files);
+  if (files.empty() || !WriteNodeRecord(repository, record).ok()) return record;
+  FileSystem& file_system = repository.file_system();
+  for (const auto& [name, text] : files) {
+    file_system.RemoveFile(GetStatePath(repository, name)).IgnoreError();
+  }
+  file_system.SyncDirectory(repository.state_directory()).IgnoreError();
+  return record;
+}
+
+bool IsDirectoryIntact(const Repository& repository) {
+  return repository.GetHead() && !repository.IsRestoredCopy() &&
+         ReadNodeRecord(repository).role == Role::kOrigin;
+}
+
+}  // namespace zenith

@@ -1,0 +1,50 @@
+#include "replication/replica_machine.h"
+
+#include "base/testing/status_matchers.h"
+
+namespace zenith::replication {
+namespace {
+
+class ReplicaMachineTest : public testing::Test {
+ protected:
+  // Completes each write with `write_result`, and returns the answer to the offer of `epoch`.
+  Status Offer(const Epoch& epoch, const Status& write_result = OkStatus()) {
+    std::deque<Event> events = {OfferReceived{1, {.epoch = epoch, .admitted_instance = "own"}}};
+    Status answer = InternalError("the offer has no answer");
+    for (; !events.empty(); events.pop_front()) {
+      for (const Action& action : HandleEvent(state_, events.front(), {}).actions) {
+        if (std::holds_alternative<StoreRecord>(action))
+          events.emplace_back(RecordStored{write_result});
+        if (const auto* found = std::get_if<AnswerOffer>(&action)) answer = found->error;
+      }
+    }
+    return answer;
+  }
+
+  std::optional<Epoch> GetReportedEpoch() const {
+    NodeStatus status;
+    AddStatus(state_, status);
+    return status.epoch;
+  }
+
+  ReplicaState state_{{.instance = "own"}, {}};
+  const Epoch epoch_{.id = 7, .first_revision = 1, .limit = 1000};
+};
+
+TEST_F(ReplicaMachineTest, RefusesRivalEpochAndHugeLimit) {
+  ASSERT_OK(Offer(epoch_));
+  ASSERT_OK(Offer({.id = 8, .limit = 2000, .replaceable_limit = 999}));
+  EXPECT_THAT(Offer({.id = 8, .limit = kMaxEpochLimit, .replaceable_limit = 1000}),
+              HasError(StatusCode::kInvalidArgument, "exceeds"));
+  EXPECT_EQ(GetReportedEpoch(), epoch_);
+}
+
+TEST_F(ReplicaMachineTest, AcknowledgesNoEpochThatItCannotStore) {
+  EXPECT_THAT(Offer(epoch_, ResourceExhaustedError("disk full")),
+              HasError(StatusCode::kResourceExhausted, "disk full"));
+  EXPECT_EQ(GetReportedEpoch(), std::nullopt);
+  EXPECT_FALSE(state_.admitted_urls);
+}
+
+}  // namespace
+}  // namespace zenith::replication
