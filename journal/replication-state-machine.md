@@ -47,5 +47,8 @@ The first two are in 0.4.0's rules too. The old model ran two origins only witho
 3. **One record made a corruption worse** (seed 8,701). A replica that had not finished its first sync lost that fact with its record, and then vouched for
    an old manifest. With separate marker files it would have kept it. A corrupt record now means the worst of every fact.
 
+A review of the servers' switch to the machines, by a model, found two more. The migration omitted `state/unverified-epoch`, which I had taken for unreleased, so an
+upgrade would have verified such a replica. And a corrupt record dropped a pending review; it now stands for a review of all revisions.
+
 Wrong guesses in the simulation itself: it expected progress after the origin lost its disk before any replica had a manifest, and it took an
 origin's unestablished extension for proof that its disk was the current one.

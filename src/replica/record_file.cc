@@ -22,8 +22,8 @@ std::string GetStatePath(const Repository& repository, std::string_view name) {
 
 OldFiles ReadOldFiles(const Repository& repository) {
   OldFiles files;
-  for (const char* name :
-       {"follower", "first-sync", "mirror", "confirmed", "unreviewed", "discovered-replicas"}) {
+  for (const char* name : {"follower", "first-sync", "unverified-epoch", "mirror", "confirmed",
+                           "unreviewed", "discovered-replicas"}) {
     const auto text = ReadFile(repository.file_system(), GetStatePath(repository, name), kMiB);
     if (!absl::IsNotFound(text.status())) files[name] = text.value_or("");
   }
@@ -36,6 +36,9 @@ void ApplyOldFiles(const OldFiles& files, uint64_t head_revision, NodeRecord& re
     record.role = record.epoch ? Role::kReplica : Role::kMirror;
   }
   if (files.contains("mirror")) record.role = Role::kMirror;
+  if (files.contains("unverified-epoch")) {
+    record.phase = std::min(record.phase, replication::SyncPhase::kUnverified);
+  }
   if (files.contains("first-sync")) record.phase = replication::SyncPhase::kFirstSync;
   if (files.contains("confirmed")) {
     record.confirmed_revision = std::max(
@@ -68,6 +71,7 @@ NodeRecord ReadRecord(const Repository& repository, const OldFiles& files) {
   } else {
     LogError("ignoring the epoch record {}: {}", Quote(path), decoded.status());
     record = replication::MakeLostRecord();
+    if (head != nullptr) record.review = {0, head->manifest.revision};
   }
   ApplyOldFiles(files, head ? head->manifest.revision : 0, record);
   return record;

@@ -7,7 +7,7 @@
 namespace zenith {
 
 // Includes what 0.4.0 and earlier kept in other files. A corrupt or unreadable file is logged, and
-// gives MakeLostRecord.
+// gives MakeLostRecord with a pending review of all revisions.
 replication::NodeRecord ReadNodeRecord(const Repository& repository);
 
 // Atomic and durable.

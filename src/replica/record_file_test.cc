@@ -58,6 +58,10 @@ TEST_F(RecordFileTest, MigratesTheFilesOfAReleasedReplica) {
   EXPECT_EQ(ReadNodeRecord(*repository_).role, Role::kMirror);
   WriteStateFile("epoch", released_record_);
   EXPECT_EQ(ReadNodeRecord(*repository_).role, Role::kReplica);
+  EXPECT_EQ(ReadNodeRecord(*repository_).phase, SyncPhase::kVerified);
+  WriteStateFile("unverified-epoch");
+  EXPECT_EQ(MigrateNodeRecord(*repository_).phase, SyncPhase::kUnverified);
+  EXPECT_FALSE(file_system_.GetFileInfo(GetPath("unverified-epoch")).ok());
   WriteStateFile("mirror");
   WriteStateFile("first-sync");
   WriteStateFile("discovered-replicas", "http://c\nhttp://d\n");
@@ -73,8 +77,10 @@ TEST_F(RecordFileTest, CorruptRecordCountsAsLost) {
   std::string text = released_record_;
   WriteStateFile("epoch", text.replace(text.rfind("1000"), 4, "1001"));
   WriteStateFile("follower");
-  EXPECT_EQ(MigrateNodeRecord(*repository_), MakeLostRecord());
-  EXPECT_EQ(ReadNodeRecord(*repository_), MakeLostRecord());
+  NodeRecord expected = MakeLostRecord();
+  expected.review = {0, repository_->GetHead()->manifest.revision};
+  EXPECT_EQ(MigrateNodeRecord(*repository_), expected);
+  EXPECT_EQ(ReadNodeRecord(*repository_), expected);
 }
 
 }  // namespace
