@@ -520,7 +520,7 @@ def test_other_file_keeps_the_chunks_that_it_shares(running_cluster):
     shared = random.Random(4).randbytes(2 << 20)
     running_cluster.publish({"secret": shared + SECRET}, "v1")
     running_cluster.publish({"public": shared + b"public"}, "v2")
-    assert purge(running_cluster, "v1/secret")["sharing_files"] == ["public"]
+    assert purge(running_cluster, "v1/secret")["sharing_files"] == ["/v2/public"]
     assert_no_copies(list_servers(running_cluster), SECRET)
     assert read_files(running_cluster.start_mount().path / "v2") == {"public": shared + b"public"}
 

@@ -86,6 +86,7 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
       {"rewritten_bytes", stats.rewritten_bytes.load()},
       {"traced_bytes", stats.traced_bytes.load()},
       {"start_block_bytes", stats.start_block_bytes.load()},
+      {"matched_bytes", stats.matched_bytes.load()},
       {"uploaded_objects", stats.uploaded_object_count.load()},
       {"uploaded_bytes", GetUploadedBytes(stats)},
       {"uploaded_pack_bytes", stats.uploaded_pack_bytes.load()},
@@ -96,8 +97,13 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
 }
 
 std::string FormatStartPacks(const PublishStats& stats) {
-  return fmt::format("start packs: {} of traced content, of which {} in new blocks",
-                     FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
+  std::string text =
+      fmt::format("start packs: {} of traced content, of which {} in new blocks",
+                  FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
+  if (stats.matched_bytes > 0) {
+    text += fmt::format("; deltas reuse {}", FormatByteSize(stats.matched_bytes));
+  }
+  return text;
 }
 
 void PrintRepackStats(const PublishStats& stats, bool dry_run) {
@@ -261,6 +267,8 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
   AddReviewOptions(command, options.publish.review);
   command.AddFlag("--no-start-packs", options.publish.start_packs.is_disabled,
                   "Ignore traces and profiles when laying out the content");
+  command.AddFlag("--no-deltas", options.publish.start_packs.are_deltas_disabled,
+                  "Store changed files whole, without reading their predecessors");
   command.AddFlag("-q,--quiet", options.quiet, "Print no progress");
   AddTuningOptions(command, options.publish);
 }

@@ -44,8 +44,9 @@ void PrintAffectedFiles(const PurgeReport& report) {
   };
   print_list("revisions", report.revisions);
   print_list("tags", report.tags);
-  if (!report.sharing_file_names.empty()) {
-    print_list("other files that keep a part of the content", report.sharing_file_names);
+  if (!report.sharing_paths.empty()) {
+    print_list("other files that keep a part of the content, and may hold the same secret",
+               report.sharing_paths);
   }
   std::fflush(stdout);
 }

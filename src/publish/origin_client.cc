@@ -88,13 +88,8 @@ class HttpOriginClient final : public OriginClient {
     return bytes;
   }
 
-  StatusOr<std::string> GetTraceIndex() override {
-    const HttpClientRequest request{.url = options_.url + std::string(kTracesUrlPath),
-                                    .max_response_bytes = kMaxTraceMessageBytes};
-    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http_->Send(request, options_.stop_token));
-    ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
-    return std::move(response.body);
-  }
+  StatusOr<std::string> GetTraceIndex() override { return GetDocument(kTracesUrlPath); }
+  StatusOr<std::string> GetServerStatus() override { return GetDocument(kStatusUrlPath); }
 
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override {
     std::vector<std::vector<Extent>> copies;
@@ -333,6 +328,14 @@ class HttpOriginClient final : public OriginClient {
     if (is_first_session) base_manifest_ = manifest;
     session_manifest_ = std::move(manifest);
     return session_id_ = std::move(reply.session_id);
+  }
+
+  StatusOr<std::string> GetDocument(std::string_view url_path) {
+    const HttpClientRequest request{.url = options_.url + std::string(url_path),
+                                    .max_response_bytes = kMaxTraceMessageBytes};
+    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http_->Send(request, options_.stop_token));
+    ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+    return std::move(response.body);
   }
 
   std::vector<PublicKey> GetResponseKeys() {

@@ -71,6 +71,8 @@ class OriginClient {
 
   // Makes one attempt to download the encoded TraceIndex.
   virtual StatusOr<std::string> GetTraceIndex() = 0;
+  // Likewise for the JSON object of /status, which is not authenticated.
+  virtual StatusOr<std::string> GetServerStatus() = 0;
 
   // Returns for each of `content_hashes`, the SHA-256 of the content of one extent, up to
   // kMaxCopyCount stored copies, the newest first. One round trip per kMaxQueryCount hashes.

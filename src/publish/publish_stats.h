@@ -31,6 +31,7 @@ struct PublishStats : ChangeSummary {
   Counter rewritten_bytes = 0;    // Known to the origin, and stored again for locality.
   Counter traced_bytes = 0;       // Laid out by traces, in new start blocks or existing ones.
   Counter start_block_bytes = 0;  // Stored in new start blocks.
+  Counter matched_bytes = 0;      // Of deltas, and kept in the blocks of their predecessors.
 
   // Objects that the origin lacked. A dry run counts them without sending them.
   Counter uploaded_object_count = 0;

@@ -169,4 +169,24 @@ inline constexpr double kSparseRatio = 1.75;  // Above this, sparse containers m
 inline constexpr double kMaxRequestRatio = 2;
 inline constexpr double kMergedRequestRatio = 1.25;
 
+// Deltas. journal/deltas.md has the measurements behind these.
+
+// The content of one release that is compared with its predecessor. Its matches take at most about
+// 200 MB of memory.
+inline constexpr uint64_t kMaxDeltaBytes = 4 * kGiB;
+// A fragment is compared with the predecessor's bytes around its scaled offset. The margin grows
+// with the change of the file's size.
+inline constexpr uint64_t kMinMatchMarginBytes = 128 * kKiB;
+inline constexpr uint64_t kMaxMatchMarginBytes = 4 * kMiB;
+// A fragment keeps its longest matches. Each costs a worker about 200 bytes of memory.
+inline constexpr size_t kMinMatchCount = 3;
+inline constexpr uint64_t kBytesPerMatch = 2 * kKiB;
+// The bytes that matches may add to the blocks and to the packs of a cold start.
+inline constexpr double kMaxMatchBlockOverhead = 0.04;
+inline constexpr double kMaxMatchPackOverhead = 0.25;
+// An untraced piece with fewer matched bytes is stored whole.
+inline constexpr double kMinMatchedFraction = 0.5;
+// Removing the matches in one block can make another block sparse.
+inline constexpr int kMaxMatchRemovalRounds = 8;
+
 }  // namespace zenith::publish_tuning

@@ -70,6 +70,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
                           {"unix_seconds", status.unix_seconds},
                           {"lag_seconds", status.lag_seconds},
                           {"purge_revision", status.purge_revision},
+                          {"can_purge_deltas", true},
                           {"damaged_objects", status.corrupt_object_count}};
   if (const StatusOr<Manifest> manifest = DecodeManifest(status.manifest); manifest.ok()) {
     value["publish_unix_seconds"] = manifest->publish_unix_seconds;

@@ -36,6 +36,16 @@ def edit_files(generator, files):
             content[:offset] + generate_content(generator)])
 
 
+def patch_files(generator, files):
+    """Replaces a few short ranges of every file, so that it can become a delta."""
+    for name, content in files.items():
+        for _ in range(generator.randrange(4)):
+            offset = generator.randrange(len(content))
+            content = (content[:offset] + generator.randbytes(generator.randint(1, 40))
+                       + content[offset + generator.randrange(40):])
+        files[name] = content
+
+
 def generate_profile(generator, files):
     lines = ["zenith-profile 1"]
     for name in generator.choices(sorted(files), k=60):
@@ -46,18 +56,21 @@ def generate_profile(generator, files):
     return "\n".join(lines) + "\n"
 
 
-def test_tree_equals_its_source_under_random_profiles(cluster, tmp_path):
-    generator, files, traced_bytes = random.Random(SEED), {}, 0
+@pytest.mark.parametrize("has_deltas", [False, True])
+def test_tree_equals_its_source_under_random_profiles(cluster, tmp_path, has_deltas):
+    generator, files, results = random.Random(SEED), {}, []
     cluster.start_origin()
     for _ in range(VERSION_COUNT):
         edit_files(generator, files)
+        if has_deltas:
+            patch_files(generator, files)
         profiles = {f".zenith-profiles/{index}": generate_profile(generator, files)
                     for index in range(3)}
         source = write_tree(tmp_path / "source", {**files, **profiles})
         archive = tmp_path / "source.tar"
         subprocess.run(["tar", "--format=pax", "-cf", archive, "-C", source, "."], check=True)
         path = f"app/{generator.randrange(2)}"
-        traced_bytes += cluster.publish(generator.choice([source, archive]), path)["traced_bytes"]
+        results.append(cluster.publish(generator.choice([source, archive]), path))
         if generator.random() < 0.5:
             cluster.run_publisher_command(
                 "repack", path, "--block-size", generator.choice(["16K", "128K"]),
@@ -68,7 +81,7 @@ def test_tree_equals_its_source_under_random_profiles(cluster, tmp_path):
         mount.stop()
         shutil.rmtree(mount.cache_directory)
     run_zenith("check", cluster.origin.directory, "--trust", cluster.trust_key)
-    assert traced_bytes > 0
+    assert any(result["matched_bytes" if has_deltas else "traced_bytes"] for result in results)
 
 
 @pytest.mark.parametrize("content", ["old", "new"])

@@ -46,7 +46,7 @@ bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints) {
 }
 
 void AddWindows(std::string_view content, Fingerprints& fingerprints) {
-  const size_t length = std::bit_floor(std::min(content.size(), kMaxScanWindowBytes));
+  const size_t length = std::bit_floor(std::min(content.size(), kScanWindowBytes));
   for (size_t offset = 0; offset < content.size(); offset += length) {
     const std::string_view window =
         content.substr(std::min(offset, content.size() - length), length);

@@ -9,14 +9,13 @@
 #include <vector>
 
 #include "catalog/purge_list.h"
+#include "publish/deltas/delta.h"
 #include "store/object_store.h"
 
 namespace zenith {
 
 // A start pack may hold a single page of a file, so each page has a fingerprint.
 inline constexpr size_t kFingerprintBytes = 4096;
-// With the smallest --block-size, a chunk of 2 KiB still holds one aligned window of this size.
-inline constexpr size_t kMaxScanWindowBytes = 1024;
 
 // The rolling hashes of windows of content.
 class Fingerprints {

@@ -78,7 +78,7 @@ StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pa
                                                              const Fingerprints& fingerprints,
                                                              const ObjectWriter& writer) {
   bool has_purged_bytes = !CoversRanges(used_ranges, purged_ranges);
-  const auto check_unused = [&](std::string_view bytes, size_t begin, size_t end) {
+  const auto search_bytes = [&](std::string_view bytes, size_t begin, size_t end) {
     has_purged_bytes =
         has_purged_bytes ||
         (begin < end && ContainsFingerprint(bytes.substr(begin, end - begin), fingerprints));
@@ -89,19 +89,18 @@ StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pa
     const std::string_view stored =
         pack.substr(std::min<size_t>(block.pack_offset, pack.size()), block.stored_size);
     ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
-    check_unused(pack, pack_position, block.pack_offset);
+    search_bytes(pack, pack_position, block.pack_offset);
     pack_position = std::max<size_t>(pack_position, block.pack_offset + block.stored_size);
     std::string used_content(content.size(), '\0');
-    size_t position = 0;
     for (const auto& [begin, end] : ranges) {
-      check_unused(content, std::exchange(position, end), begin);
       used_content.replace(begin, end - begin, content, begin, end - begin);
     }
-    check_unused(content, position, content.size());
+    // A delta may use every window of the purged file, and leave only a short secret unused.
+    if (used_content != content) search_bytes(content, 0, content.size());
     stored_blocks.push_back(used_content == content ? std::string(stored)
                                                     : EncodeBlock(used_content, kCompressionLevel));
   }
-  check_unused(pack, pack_position, pack.size());
+  search_bytes(pack, pack_position, pack.size());
   if (!has_purged_bytes) return std::nullopt;
   return WriteBlocks(used_ranges, stored_blocks, writer);
 }

@@ -19,8 +19,8 @@ bool OverlapsRange(const Extent& extent, const BlockRanges& ranges);
 
 // Writes the blocks of `used_ranges` with zeros for their unused bytes, and returns where each
 // range is now. A fully used block keeps its hash, and thus its copies in workers' caches. Returns
-// nullopt, and writes nothing, if the unused bytes include neither a byte of `purged_ranges` nor
-// one of `fingerprints`.
+// nullopt, and writes nothing, if no byte of `purged_ranges` is unused, and no block with unused
+// bytes holds one of `fingerprints`.
 StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pack,
                                                              const BlockRanges& used_ranges,
                                                              const BlockRanges& purged_ranges,

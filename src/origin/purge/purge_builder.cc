@@ -50,10 +50,11 @@ Status VisitExtents(
             [](const Reference& next) { return next.kind != ObjectKind::kCatalog; });
 }
 
+// Adds the content hashes of the files that keep a part of the purged bytes to `sharing_hashes`.
 StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWriter& writer,
                                    const TreeReader& reader, const Manifest& manifest,
                                    const PurgeRequest& request, const StoredCopies& copies,
-                                   PurgeReport& report) {
+                                   std::set<Hash>& sharing_hashes) {
   std::map<ObjectRef, PackRanges> packs;
   // A listed pack may not be deleted yet. No revision uses it, so it would lose its relocations.
   for (const ObjectRef& pack : copies.packs) {
@@ -78,8 +79,8 @@ StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWrite
     if (found == packs.end() || found->first.hash != pack.hash) return;
     AddRange(extent, packs[pack].used);
     if (OverlapsRange(extent, packs[pack].purged) &&
-        report.sharing_file_names.size() < kMaxReportedPathCount) {
-      report.sharing_file_names.insert(file.name);
+        sharing_hashes.size() < kMaxReportedPathCount) {
+      sharing_hashes.insert(file.content_hash);
     }
   };
   ZENITH_RETURN_IF_ERROR(VisitExtents(reader, manifest, std::not_fn(is_purged), add_used_range));
@@ -106,15 +107,19 @@ StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWrite
   return purged_packs;
 }
 
+void AddReportedPaths(const std::set<std::string>& catalog_paths, std::set<std::string>& paths) {
+  for (const std::string& path : catalog_paths) {
+    if (paths.size() < kMaxReportedPathCount) paths.insert(path.substr(1 + kRootEntryName.size()));
+  }
+}
+
 Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, PurgeReport& report) {
   ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
   for (const RevisionRecord& record : records) {
     ZENITH_ASSIGN_OR_RETURN(const auto result, rewriter.RewriteCatalog(record.root));
     if (!result.removed_paths.empty()) report.revisions.push_back(record.revision);
-    for (const std::string& path : result.removed_paths) {
-      if (report.paths.size() == kMaxReportedPathCount) break;
-      report.paths.insert(path.substr(1 + kRootEntryName.size()));
-    }
+    AddReportedPaths(result.removed_paths, report.paths);
+    AddReportedPaths(result.sharing_paths, report.sharing_paths);
   }
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
   for (const auto& [name, revision] : tags) {
@@ -156,10 +161,11 @@ StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects
     new_packs.push_back(pack.hash);
     return writer(pack, std::move(bytes));
   };
+  std::set<Hash> sharing_hashes;
   ZENITH_ASSIGN_OR_RETURN(PurgedPacks packs, RewritePacks(loader, pack_writer, reader, manifest,
-                                                          request, all_copies, draft.report));
+                                                          request, all_copies, sharing_hashes));
   draft.report.pack_count = packs.size();
-  TreeRewriter rewriter(reader, writer, request.content_hashes, packs);
+  TreeRewriter rewriter(reader, writer, request.content_hashes, sharing_hashes, packs);
   ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader, manifest.revision_index));
   ZENITH_RETURN_IF_ERROR(ReportRevisions(index, rewriter, draft.report));
   if (request.dry_run) return draft;

@@ -38,7 +38,7 @@ Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Ha
       count += hashes.size();
     if (count > kMaxFingerprintCount) {
       return ResourceExhaustedError("one purge searches for at most {} of content; use --quick",
-                                    FormatByteSize(kMaxFingerprintCount * kMaxScanWindowBytes));
+                                    FormatByteSize(kMaxFingerprintCount * kScanWindowBytes));
     }
   }
   request.content_hashes.insert(known_hash.value_or(hasher.Finish()));

@@ -40,7 +40,7 @@ std::string EncodePurgeReport(const PurgeReport& report) {
   return SerializeJson({{"revisions", report.revisions},
                         {"tags", report.tags},
                         {"paths", report.paths},
-                        {"sharing_files", report.sharing_file_names},
+                        {"sharing_files", report.sharing_paths},
                         {"packs", report.pack_count},
                         {"origin_revision", report.origin_revision}});
 }
@@ -52,7 +52,7 @@ StatusOr<PurgeReport> DecodePurgeReport(std::string_view text) {
     value.at("revisions").get_to(report.revisions);
     value.at("tags").get_to(report.tags);
     value.at("paths").get_to(report.paths);
-    value.at("sharing_files").get_to(report.sharing_file_names);
+    value.at("sharing_files").get_to(report.sharing_paths);
     return report;
   });
 }

@@ -25,8 +25,8 @@ struct PurgeReport {
   std::vector<uint64_t> revisions;  // Those that lose a file, and the tags that name them.
   std::vector<std::string> tags;
   std::set<std::string> paths;  // Of those files; at most kMaxReportedPathCount.
-  // The names of other files that use some of the same stored bytes, which therefore stay.
-  std::set<std::string> sharing_file_names;
+  // Likewise, of other files that use some of the same stored bytes, which therefore stay.
+  std::set<std::string> sharing_paths;
   uint64_t pack_count = 0;
   uint64_t origin_revision = 0;  // The current one afterwards, which need not be confirmed.
 };

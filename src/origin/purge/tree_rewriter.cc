@@ -7,8 +7,12 @@
 namespace zenith {
 
 TreeRewriter::TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
-                           const std::set<Hash>& content_hashes, const PurgedPacks& packs)
-    : reader_(reader), writer_(writer), content_hashes_(content_hashes) {
+                           const std::set<Hash>& content_hashes,
+                           const std::set<Hash>& sharing_hashes, const PurgedPacks& packs)
+    : reader_(reader),
+      writer_(writer),
+      content_hashes_(content_hashes),
+      sharing_hashes_(sharing_hashes) {
   for (const auto& [pack, relocations] : packs) {
     for (const auto& [old_block, extent] : relocations) {
       new_blocks_[old_block] = extent.block.value_or(old_block);
@@ -38,8 +42,7 @@ StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& roo
 
 Status TreeRewriter::AddResult(const ObjectRef& catalog, const ListingPtr& old_listing) {
   Result result;
-  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing,
-                          RewriteListing(old_listing, "", result.removed_paths));
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, RewriteListing(old_listing, "", result));
   ObjectRef new_catalog = catalog;
   if (listing != old_listing) replaced_objects_.insert(catalog);
   if (listing->name_count() > 0) {
@@ -62,27 +65,30 @@ absl::flat_hash_set<ObjectRef> TreeRewriter::ListUnchangedCatalogs() const {
 
 // Returns `listing` itself if nothing in it changes.
 StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
-                                                  const std::string& path,
-                                                  std::set<std::string>& removed_paths) {
-  const auto add_path = [&](const std::string& suffix) {
-    if (removed_paths.size() < kMaxReportedPathCount) removed_paths.insert(path + suffix);
+                                                  const std::string& path, Result& result) {
+  const auto add_path = [&](const std::string& suffix, std::set<std::string>& paths) {
+    if (paths.size() < kMaxReportedPathCount) paths.insert(path + suffix);
   };
   std::vector<Shard> shards;
   for (const Shard& shard : listing->shards()) {
-    const Result& result = results_.at(shard.catalog);
-    if (result.shard) shards.push_back(*result.shard);
-    for (const std::string& suffix : result.removed_paths) add_path(suffix);
+    const Result& child = results_.at(shard.catalog);
+    if (child.shard) shards.push_back(*child.shard);
+    for (const std::string& suffix : child.removed_paths) add_path(suffix, result.removed_paths);
+    for (const std::string& suffix : child.sharing_paths) add_path(suffix, result.sharing_paths);
   }
   std::vector<Entry> entries;
   for (Entry entry : listing->entries()) {
     if (entry.is_file() && content_hashes_.contains(entry.content_hash)) {
       for (const ExtentPageRef& page : entry.extent_pages) replaced_objects_.insert(page.object);
-      add_path("/" + entry.name);
+      add_path("/" + entry.name, result.removed_paths);
       continue;
     }
+    if (entry.is_file() && sharing_hashes_.contains(entry.content_hash)) {
+      add_path("/" + entry.name, result.sharing_paths);
+    }
     if (entry.is_directory()) {
-      ZENITH_ASSIGN_OR_RETURN(
-          entry.listing, RewriteListing(entry.listing, path + "/" + entry.name, removed_paths));
+      ZENITH_ASSIGN_OR_RETURN(entry.listing,
+                              RewriteListing(entry.listing, path + "/" + entry.name, result));
     }
     ZENITH_RETURN_IF_ERROR(RewriteFile(entry));
     entries.push_back(std::move(entry));

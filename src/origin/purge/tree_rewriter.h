@@ -17,10 +17,12 @@ class TreeRewriter {
   struct Result {
     std::optional<Shard> shard;           // Of the new catalog; unset if it has become empty.
     std::set<std::string> removed_paths;  // At most kMaxReportedPathCount, each after a '/'.
+    std::set<std::string> sharing_paths;  // Likewise, of the files with `sharing_hashes`.
   };
 
   TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
-               const std::set<Hash>& content_hashes, const PurgedPacks& packs);
+               const std::set<Hash>& content_hashes, const std::set<Hash>& sharing_hashes,
+               const PurgedPacks& packs);
 
   StatusOr<Result> RewriteCatalog(const ObjectRef& root);
 
@@ -32,7 +34,7 @@ class TreeRewriter {
   // These two need the results of the catalogs that the listing references.
   Status AddResult(const ObjectRef& catalog, const ListingPtr& old_listing);
   StatusOr<ListingPtr> RewriteListing(const ListingPtr& listing, const std::string& path,
-                                      std::set<std::string>& removed_paths);
+                                      Result& result);
   Status RewriteFile(Entry& file);
   // Returns whether any of `extents` has changed.
   bool RelocateExtents(std::span<Extent> extents) const;
@@ -40,6 +42,7 @@ class TreeRewriter {
   const TreeReader& reader_;
   const ObjectWriter& writer_;
   const std::set<Hash>& content_hashes_;
+  const std::set<Hash>& sharing_hashes_;
   std::map<BlockRef, BlockRef> new_blocks_;
   absl::flat_hash_map<ObjectRef, Result> results_;
   std::set<ObjectRef> replaced_objects_;

@@ -56,32 +56,33 @@ Status FindCopies(const DraftStore& draft, std::span<Fragment> fragments) {
   return OkStatus();
 }
 
-// Publishing again thus repairs a start pack that the origin has lost.
-Status RemoveLostCopies(OriginClient& origin, std::span<Fragment> fragments) {
+}  // namespace
+
+Status RemoveLostExtents(OriginClient& origin, std::span<Fragment> fragments) {
   std::set<ObjectRef> packs;
   for (const Fragment& fragment : fragments) {
     for (const Extent& copy : fragment.copies) packs.insert(copy.block->pack);
+    for (const FileExtent& match : fragment.matches) packs.insert(match.extent.block->pack);
   }
   ZENITH_ASSIGN_OR_RETURN(const auto lost_packs,
                           origin.FindMissingObjects(std::vector(packs.begin(), packs.end())));
+  const auto is_lost = [&](const Extent& extent) {
+    return std::ranges::binary_search(lost_packs, extent.block->pack);
+  };
   for (Fragment& fragment : fragments) {
-    std::erase_if(fragment.copies, [&](const Extent& copy) {
-      return std::ranges::binary_search(lost_packs, copy.block->pack);
-    });
+    std::erase_if(fragment.copies, is_lost);
+    std::erase_if(fragment.matches, [&](const FileExtent& match) { return is_lost(match.extent); });
   }
   return OkStatus();
 }
 
-}  // namespace
-
 Status FindFragmentCopies(const DraftStore& draft, int thread_count,
                           std::span<Fragment> fragments) {
   const size_t task_count = (fragments.size() + kFragmentsPerTask - 1) / kFragmentsPerTask;
-  ZENITH_RETURN_IF_ERROR(RunInParallel(task_count, thread_count, [&](size_t task) {
+  return RunInParallel(task_count, thread_count, [&](size_t task) {
     const std::span<Fragment> remaining = fragments.subspan(task * kFragmentsPerTask);
     return FindCopies(draft, remaining.first(std::min(remaining.size(), kFragmentsPerTask)));
-  }));
-  return RemoveLostCopies(draft.origin(), fragments);
+  });
 }
 
 }  // namespace zenith

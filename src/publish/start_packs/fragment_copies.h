@@ -10,4 +10,8 @@ namespace zenith {
 // same path or the file's predecessor uses comes first.
 Status FindFragmentCopies(const DraftStore& draft, int thread_count, std::span<Fragment> fragments);
 
+// Removes the copies and matches in packs that the origin has lost, and leases the other packs.
+// Publishing again thus repairs a start pack.
+Status RemoveLostExtents(OriginClient& origin, std::span<Fragment> fragments);
+
 }  // namespace zenith

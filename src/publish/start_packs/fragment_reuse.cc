@@ -16,18 +16,24 @@ using namespace publish_tuning;
 
 enum class ContainerKind : uint8_t { kBlock, kPack };
 
-double GetStoredBytes(const Fragment& fragment, const BlockRef& block) {
-  return static_cast<double>(fragment.size) * block.stored_size / block.content_size;
+double GetStoredBytes(const Extent& extent) {
+  return static_cast<double>(extent.length) * extent.block->stored_size /
+         extent.block->content_size;
 }
 
 // A block or a pack. Sizes are stored bytes.
 struct Container {
-  void AddFragment(ContainerKind kind, const BlockRef& block, Fragment& fragment) {
-    size = kind == ContainerKind::kBlock ? block.stored_size : block.pack.size;
+  void AddExtent(ContainerKind kind, const Extent& extent, Fragment& fragment) {
+    size = kind == ContainerKind::kBlock ? extent.block->stored_size : extent.block->pack.size;
     traces |= fragment.traces;
-    read_bytes += GetStoredBytes(fragment, block) * std::popcount(fragment.traces);
-    content_bytes += fragment.size;
-    fragments.push_back(&fragment);
+    read_bytes += GetStoredBytes(extent) * std::popcount(fragment.traces);
+    content_bytes += static_cast<double>(extent.length);
+    if (!fragment.matches.empty()) {
+      matched_bytes += static_cast<double>(extent.length);
+      // Several matches may have the same bytes.
+      read_bytes = std::min(read_bytes, static_cast<double>(GetFetchedBytes()));
+    }
+    if (fragments.empty() || fragments.back() != &fragment) fragments.push_back(&fragment);
   }
   uint64_t GetFetchedBytes() const { return size * std::popcount(traces); }
   double GetUtilization() const { return read_bytes / static_cast<double>(GetFetchedBytes()); }
@@ -36,6 +42,7 @@ struct Container {
   TraceMask traces = 0;
   double read_bytes = 0;  // By all traces together.
   double content_bytes = 0;
+  double matched_bytes = 0;  // The part of `content_bytes` that is in deltas.
   std::vector<Fragment*> fragments;
 };
 
@@ -51,7 +58,7 @@ void ChooseCopies(std::span<Fragment* const> fragments) {
   for (Fragment* fragment : fragments) {
     for (const Extent& copy : fragment->copies) {
       for (const ContainerKind kind : {ContainerKind::kBlock, ContainerKind::kPack}) {
-        containers[GetContainerId(kind, *copy.block)].AddFragment(kind, *copy.block, *fragment);
+        containers[GetContainerId(kind, *copy.block)].AddExtent(kind, copy, *fragment);
       }
     }
   }
@@ -90,17 +97,17 @@ class KeptContainers {
   KeptContainers(ContainerKind kind, std::span<Fragment* const> fragments)
       : kind_(kind),
         fragments_(fragments),
-        groups_(kind == ContainerKind::kBlock ? GroupForBlocks(fragments)
-                                              : GroupForPacks(fragments)),
+        groups_(kind == ContainerKind::kBlock ? GroupForBlocks(fragments, DeltaSize::kContent)
+                                              : GroupForPacks(fragments, DeltaSize::kContent)),
         new_layout_ratio_(GetFetchRatio(groups_)) {}
 
   // Collects the containers again. Returns the fetched bytes relative to a new layout.
   double UpdateContainers() {
     containers_.clear();
     for (Fragment* fragment : fragments_) {
-      if (!fragment->extent) continue;
-      const BlockRef& block = *fragment->extent->block;
-      containers_[GetContainerId(kind_, block)].AddFragment(kind_, block, *fragment);
+      fragment->VisitKeptExtents([&](const Extent& extent) {
+        containers_[GetContainerId(kind_, *extent.block)].AddExtent(kind_, extent, *fragment);
+      });
     }
     uint64_t fetched_bytes = 0;
     uint64_t read_bytes = 1;
@@ -111,6 +118,40 @@ class KeptContainers {
     return static_cast<double>(fetched_bytes) / static_cast<double>(read_bytes) / new_layout_ratio_;
   }
 
+  // Leaves the least used containers with matches, until the matches add at most `max_fraction` to
+  // the bytes that the traces would fetch from a new layout.
+  void LimitMatchOverhead(double max_fraction) {
+    UpdateContainers();
+    const auto get_overhead_bytes = [&](const Container& container) {
+      const double unread_bytes = static_cast<double>(container.GetFetchedBytes()) -
+                                  container.read_bytes * new_layout_ratio_;
+      return unread_bytes * container.matched_bytes / container.content_bytes;
+    };
+    double excess_bytes = 0;
+    double stored_bytes = 0;
+    double content_bytes = 0;
+    std::vector<std::pair<double, uint64_t>> ranking;
+    for (const auto& [id, container] : containers_) {
+      stored_bytes += container.read_bytes / std::popcount(container.traces);
+      content_bytes += container.content_bytes;
+      if (container.matched_bytes == 0) continue;
+      excess_bytes += get_overhead_bytes(container);
+      ranking.emplace_back(container.GetUtilization(), id);
+    }
+    if (ranking.empty()) return;
+    // New content is assumed to compress like the kept content.
+    for (const TraceGroup& group : groups_) {
+      excess_bytes -= max_fraction * static_cast<double>(group.size) * stored_bytes /
+                      content_bytes * std::popcount(group.traces);
+    }
+    std::ranges::sort(ranking);
+    for (const auto& [utilization, id] : ranking) {
+      if (excess_bytes <= 0) break;
+      excess_bytes -= get_overhead_bytes(containers_.at(id));
+      LeaveContainer(id);
+    }
+  }
+
   // Resets the extents in containers below `min_utilization`, the least used first.
   void LeaveContainers(double min_utilization, RewriteBudget& budget) {
     const double ratio = UpdateContainers();
@@ -118,6 +159,8 @@ class KeptContainers {
     std::vector<std::pair<double, uint64_t>> ranking;
     for (const auto& [id, container] : containers_) {
       const double utilization = container.GetUtilization();
+      // LimitMatchOverhead has judged a container that mostly serves deltas.
+      if (2 * container.matched_bytes > container.content_bytes) continue;
       if (utilization < min_utilization) ranking.emplace_back(utilization, id);
     }
     std::ranges::sort(ranking);
@@ -128,7 +171,7 @@ class KeptContainers {
       double& budget_bytes = uses_reserve ? budget.reserve_bytes : budget.general_bytes;
       if (container.content_bytes > budget_bytes) continue;
       budget_bytes -= container.content_bytes;
-      for (Fragment* fragment : container.fragments) fragment->extent.reset();
+      LeaveContainer(id);
     }
   }
 
@@ -146,7 +189,8 @@ class KeptContainers {
     for (const TraceGroup& group : groups_) {
       double stored_bytes = 1;
       for (const Fragment* fragment : group.fragments) {
-        if (fragment->extent) stored_bytes += GetStoredBytes(*fragment, *fragment->extent->block);
+        fragment->VisitKeptExtents(
+            [&](const Extent& extent) { stored_bytes += GetStoredBytes(extent); });
       }
       new_request_count += std::ceil(stored_bytes / full_bytes) * std::popcount(group.traces);
     }
@@ -160,11 +204,20 @@ class KeptContainers {
       const Container& container = containers_.at(id);
       request_count -= std::popcount(container.traces);
       budget.reserve_bytes -= content_bytes;
-      for (Fragment* fragment : container.fragments) fragment->extent.reset();
+      LeaveContainer(id);
     }
   }
 
  private:
+  void LeaveContainer(uint64_t id) {
+    for (Fragment* fragment : containers_.at(id).fragments) {
+      fragment->extent.reset();
+      std::erase_if(fragment->matches, [&](const FileExtent& match) {
+        return GetContainerId(kind_, *match.extent.block) == id;
+      });
+    }
+  }
+
   const ContainerKind kind_;
   const std::span<Fragment* const> fragments_;
   const std::vector<TraceGroup> groups_;  // Of a new layout.
@@ -180,6 +233,8 @@ void SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
   ChooseCopies(fragments);
   KeptContainers blocks(ContainerKind::kBlock, fragments);
   KeptContainers packs(ContainerKind::kPack, fragments);
+  blocks.LimitMatchOverhead(kMaxMatchBlockOverhead);
+  packs.LimitMatchOverhead(kMaxMatchPackOverhead);
   // The least used containers are the cheapest to leave.
   for (const double utilization :
        {kSparseUtilization / 2, kSparseUtilization, kSufficientUtilization}) {

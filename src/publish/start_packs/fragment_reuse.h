@@ -16,7 +16,8 @@ struct RewriteBudget {
 //
 // Workers and proxies may have the blocks of those copies cached, so all of them are kept unless
 // the traces would fetch markedly fewer bytes or packs from a new layout. Then the blocks and packs
-// of which they read least are left, as far as `budget` allows.
+// of which they read least are left, as far as `budget` allows. That also removes the `matches` in
+// them. The unread bytes that matches add to a cold start have a bound that needs no budget.
 void SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
                       RewriteBudget budget);
 

@@ -92,31 +92,36 @@ std::unique_ptr<Source> OpenPublishedSource(const TreeReader& reader, EntryPtr t
   return std::make_unique<PublishedSource>(reader, std::move(top));
 }
 
+Status DownloadExtents(OriginClient& origin, std::span<const FileExtent> extents, File& spool) {
+  std::map<ObjectRef, ExtentsByBlock> blocks_by_pack;
+  for (const FileExtent& next : extents) {
+    blocks_by_pack[next.extent.block->pack][*next.extent.block].push_back(next);
+  }
+  std::vector<const ExtentsByBlock*> packs;
+  packs.reserve(blocks_by_pack.size());
+  for (const auto& [pack, blocks] : blocks_by_pack) packs.push_back(&blocks);
+  return RunInParallel(packs.size(), publish_tuning::kDownloadThreadCount,
+                       [&](size_t index) { return SpoolPack(origin, *packs[index], spool); });
+}
+
 Status DownloadFiles(const DraftStore& draft, std::span<SourceItem* const> items) {
   if (std::ranges::none_of(items, &SourceItem::is_published)) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<File> spool, CreateSpoolFile());
-  std::map<ObjectRef, ExtentsByBlock> blocks_by_pack;
+  std::vector<FileExtent> spooled_extents;
   uint64_t spool_size = 0;
   for (SourceItem* item : items) {
     if (!std::exchange(item->is_published, false)) continue;
     Entry& entry = item->entry;
     ZENITH_ASSIGN_OR_RETURN(const auto extents, draft.reader().GetExtents(entry, 0, entry.size));
     for (const auto& [file_offset, extent] : extents) {
-      if (!extent.block) continue;
-      blocks_by_pack[extent.block->pack][*extent.block].push_back(
-          {spool_size + file_offset, extent});
+      if (extent.block) spooled_extents.push_back({spool_size + file_offset, extent});
     }
     item->content = std::make_shared<DownloadedContent>(spool, spool_size, entry.name);
     spool_size += entry.size;
     entry.extents.clear();
     entry.extent_pages.clear();
   }
-  std::vector<const ExtentsByBlock*> packs;
-  packs.reserve(blocks_by_pack.size());
-  for (const auto& [pack, blocks] : blocks_by_pack) packs.push_back(&blocks);
-  return RunInParallel(packs.size(), publish_tuning::kDownloadThreadCount, [&](size_t index) {
-    return SpoolPack(draft.origin(), *packs[index], *spool);
-  });
+  return DownloadExtents(draft.origin(), spooled_extents, *spool);
 }
 
 }  // namespace zenith

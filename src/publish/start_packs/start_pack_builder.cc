@@ -5,13 +5,16 @@
 
 #include <algorithm>
 
+#include "base/bounded_json.h"
 #include "catalog/tree_diff.h"
 #include "publish/start_packs/fragment_copies.h"
 #include "publish/start_packs/fragment_cutter.h"
+#include "publish/start_packs/fragment_matches.h"
 #include "publish/start_packs/fragment_reuse.h"
 #include "publish/start_packs/fragment_writer.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/source_outline.h"
+#include "publish/start_packs/untraced_deltas.h"
 #include "publish/tuning.h"
 #include "trace/release_map.h"
 
@@ -26,6 +29,12 @@ bool HasSplitPiece(std::span<const FileExtent> extents) {
            return left.extent.block && right.extent.block &&
                   left.extent.length < left.extent.block->content_size;
          }) != extents.end();
+}
+
+// The purge of version 0.4.0 would miss a secret that an expired delta has left in a block.
+bool CanPurgeDeltas(OriginClient& origin) {
+  const auto status = ParseBoundedJson(origin.GetServerStatus().value_or(""));
+  return status.ok() && status->contains("can_purge_deltas");
 }
 
 }  // namespace
@@ -139,41 +148,83 @@ StatusOr<bool> StartPackBuilder::KeepPublishedLayout(std::span<TracedFile* const
 Status StartPackBuilder::LayOutRelease(const MappedTraces& traces,
                                        std::span<TracedFile* const> files, bool is_repack) {
   std::vector<Fragment> fragments = CutFragments(traces, files, options_);
-  ZENITH_RETURN_IF_ERROR(FindFragmentCopies(draft_, options_.GetReaderThreadCount(), fragments));
-
-  absl::flat_hash_map<Hash, Fragment*> fragments_by_hash;
-  std::vector<Fragment*> distinct_fragments;
-  for (Fragment& fragment : fragments) {
-    const auto [found, is_new] = fragments_by_hash.try_emplace(fragment.hash, &fragment);
-    if (is_new) distinct_fragments.push_back(&fragment);
-    found->second->traces |= fragment.traces;
-    found->second->order = std::min(found->second->order, fragment.order);
+  const int thread_count = options_.GetReaderThreadCount();
+  ZENITH_RETURN_IF_ERROR(FindFragmentCopies(draft_, thread_count, fragments));
+  if (MayWriteDeltas()) {
+    AddUntracedFragments(traces, files, fragments);
+    ZENITH_RETURN_IF_ERROR(FindFragmentMatches(draft_, thread_count, fragments));
   }
-  ZENITH_RETURN_IF_ERROR(
-      StoreFragments(std::move(distinct_fragments), traces.release_bytes, is_repack));
-  for (const Fragment& fragment : fragments) {
-    fragment.piece->piece.start_extents.push_back(
-        {fragment.offset - fragment.piece->offset, *fragments_by_hash.at(fragment.hash)->extent});
-    stats_.traced_bytes += fragment.size;
+  ZENITH_RETURN_IF_ERROR(RemoveLostExtents(draft_.origin(), fragments));
+
+  // Equal deltas share their extents only if they also have the same scan windows.
+  absl::flat_hash_map<std::pair<Hash, uint64_t>, Fragment*> fragments_by_content;
+  std::vector<Fragment*> distinct_fragments;
+  std::vector<const Fragment*> originals;  // By the index in `fragments`.
+  for (Fragment& fragment : fragments) {
+    Fragment* original = &fragment;
+    if (fragment.traces != 0) {
+      const uint64_t alignment =
+          fragment.matches.empty() ? 0 : 1 + fragment.offset % kScanWindowBytes;
+      original =
+          fragments_by_content.try_emplace({fragment.hash, alignment}, &fragment).first->second;
+    }
+    if (original == &fragment) distinct_fragments.push_back(&fragment);
+    original->traces |= fragment.traces;
+    original->order = std::min(original->order, fragment.order);
+    originals.push_back(original);
+  }
+  ZENITH_RETURN_IF_ERROR(SelectKeptExtents(distinct_fragments, traces.release_bytes, is_repack));
+  ZENITH_RETURN_IF_ERROR(StoreFragments(std::move(distinct_fragments)));
+  for (auto next_original = originals.begin(); const Fragment& fragment : fragments) {
+    const Fragment& original = **next_original++;
+    if (!original.extent && original.matches.empty()) continue;
+    for (const auto& [offset, extent] :
+         ListDeltaExtents(original.matches, original.offset, original.extent.value_or(Extent()))) {
+      fragment.piece->piece.start_extents.push_back(
+          {offset - original.offset + fragment.offset - fragment.piece->offset, extent});
+    }
+    if (fragment.traces != 0) stats_.traced_bytes += fragment.size;
+    stats_.matched_bytes += CountMatchedBytes(original.matches);
   }
   return OkStatus();
 }
 
-Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments, uint64_t release_bytes,
-                                        bool is_repack) {
+bool StartPackBuilder::MayWriteDeltas() {
+  if (options_.start_packs.are_deltas_disabled) return false;
+  if (!can_origin_purge_deltas_) can_origin_purge_deltas_ = CanPurgeDeltas(draft_.origin());
+  return *can_origin_purge_deltas_;
+}
+
+Status StartPackBuilder::SelectKeptExtents(std::span<Fragment* const> fragments,
+                                           uint64_t release_bytes, bool is_repack) const {
   RewriteBudget budget{.general_bytes = is_repack ? static_cast<double>(release_bytes) : 0,
                        .reserve_bytes = kMaxMovedFraction * release_bytes};
-  for (const Fragment* fragment : fragments) {
+  std::vector<Fragment*> traced_fragments;
+  for (Fragment* fragment : fragments) {
+    if (fragment->traces == 0) continue;
+    traced_fragments.push_back(fragment);
     if (fragment->copies.empty()) {
-      budget.general_bytes += kRewriteRatio * fragment->size;
+      budget.general_bytes += kRewriteRatio * static_cast<double>(fragment->GetLiteralBytes());
     }
   }
-  SelectKeptCopies(fragments, options_.layout.pack_bytes, budget);
-  std::erase_if(fragments, [](const Fragment* fragment) { return fragment->extent.has_value(); });
+  SelectKeptCopies(traced_fragments, options_.layout.pack_bytes, budget);
+  for (int round = 0; round < kMaxMatchRemovalRounds; ++round) {
+    if (!RemoveSparseUntracedMatches(fragments)) break;
+  }
+  return PreserveFragmentWindows(fragments, options_.GetReaderThreadCount());
+}
+
+// An untraced piece that is no delta is left to the ordinary packs.
+Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments) {
+  std::erase_if(fragments, [](const Fragment* fragment) {
+    return fragment->extent || fragment->GetLiteralBytes() == 0 ||
+           (fragment->traces == 0 && fragment->matches.empty());
+  });
   for (const Fragment* fragment : fragments) {
-    stats_.start_block_bytes += fragment->size;
+    const uint64_t size = fragment->GetLiteralBytes();
+    stats_.start_block_bytes += size;
     if (!fragment->IsWholePiece()) continue;
-    (fragment->copies.empty() ? stats_.new_bytes : stats_.rewritten_bytes) += fragment->size;
+    (fragment->copies.empty() ? stats_.new_bytes : stats_.rewritten_bytes) += size;
   }
   LayoutOptions layout = options_.layout;
   layout.zstd_level = std::max(layout.zstd_level, options_.start_packs.zstd_level);

@@ -2,7 +2,7 @@
 // order. They are ordinary packs to every reader. A publish builds them before its other packs:
 //
 //   WriteOutline -> LoadReleaseTraces -> ReadTracedFiles -> CutFragments -> FindFragmentCopies
-//                 -> SelectKeptCopies -> WriteFragments -> AttachTracedFiles
+//                 -> FindFragmentMatches -> SelectKeptCopies -> WriteFragments -> AttachTracedFiles
 #pragma once
 
 #include <span>
@@ -40,7 +40,10 @@ class StartPackBuilder {
   StatusOr<bool> KeepPublishedLayout(std::span<TracedFile* const> files) const;
   Status LayOutRelease(const MappedTraces& traces, std::span<TracedFile* const> files,
                        bool is_repack);
-  Status StoreFragments(std::vector<Fragment*> fragments, uint64_t release_bytes, bool is_repack);
+  bool MayWriteDeltas();
+  Status SelectKeptExtents(std::span<Fragment* const> fragments, uint64_t release_bytes,
+                           bool is_repack) const;
+  Status StoreFragments(std::vector<Fragment*> fragments);
 
   const DraftStore& draft_;
   const PublishOptions& options_;
@@ -48,6 +51,7 @@ class StartPackBuilder {
   const PackWriter::PackConsumer pack_consumer_;
   PublishStats& stats_;
   std::vector<MappedTraces> releases_;
+  std::optional<bool> can_origin_purge_deltas_;
 };
 
 }  // namespace zenith

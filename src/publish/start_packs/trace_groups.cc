@@ -18,14 +18,15 @@ int64_t GetMergeGain(const TraceGroup& left, const TraceGroup& right, int64_t ov
          static_cast<int64_t>(right.size) * std::popcount(left.traces & ~right.traces);
 }
 
-std::vector<TraceGroup> GroupFragments(std::span<Fragment* const> fragments,
+std::vector<TraceGroup> GroupFragments(std::span<Fragment* const> fragments, DeltaSize delta_size,
                                        int64_t overhead_bytes) {
   std::map<TraceMask, size_t> group_indexes;
   std::vector<TraceGroup> exact_groups;
   for (Fragment* fragment : fragments) {
     const auto [found, is_new] = group_indexes.try_emplace(fragment->traces, exact_groups.size());
     if (is_new) exact_groups.push_back({fragment->traces});
-    exact_groups[found->second].size += fragment->size;
+    exact_groups[found->second].size +=
+        delta_size == DeltaSize::kContent ? fragment->size : fragment->GetLiteralBytes();
     exact_groups[found->second].fragments.push_back(fragment);
   }
   std::ranges::stable_sort(exact_groups, std::greater(), &TraceGroup::size);
@@ -50,12 +51,12 @@ std::vector<TraceGroup> GroupFragments(std::span<Fragment* const> fragments,
 
 }  // namespace
 
-std::vector<TraceGroup> GroupForPacks(std::span<Fragment* const> fragments) {
-  return GroupFragments(fragments, publish_tuning::kPackOverheadBytes);
+std::vector<TraceGroup> GroupForPacks(std::span<Fragment* const> fragments, DeltaSize delta_size) {
+  return GroupFragments(fragments, delta_size, publish_tuning::kPackOverheadBytes);
 }
 
-std::vector<TraceGroup> GroupForBlocks(std::span<Fragment* const> fragments) {
-  return GroupFragments(fragments, publish_tuning::kBlockOverheadBytes);
+std::vector<TraceGroup> GroupForBlocks(std::span<Fragment* const> fragments, DeltaSize delta_size) {
+  return GroupFragments(fragments, delta_size, publish_tuning::kBlockOverheadBytes);
 }
 
 }  // namespace zenith

@@ -22,6 +22,7 @@ class FakeOrigin : public OriginClient {
   StatusOr<Manifest> FetchCurrentManifest() override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
   StatusOr<std::string> GetTraceIndex() override { return trace_index_; }
+  StatusOr<std::string> GetServerStatus() override { return R"({"can_purge_deltas":true})"; }
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override;
   StatusOr<std::vector<ObjectRef>> FindMissingObjects(std::span<const ObjectRef> objects) override;
   Status Upload(std::span<const UploadObject> objects) override;

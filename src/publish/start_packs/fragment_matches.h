@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "publish/start_packs/fragment.h"
+
+namespace zenith {
+
+// Sets the `matches` of those `fragments` that have no copy, and whose file has a predecessor or
+// replaces a published one. Downloads the parts of those files that may match to $TMPDIR. If that
+// fails, it logs a warning and finds fewer matches.
+Status FindFragmentMatches(const DraftStore& draft, int thread_count,
+                           std::span<Fragment> fragments);
+
+// Applies PreserveScanWindows to each of `fragments`. Call it after removing any of their matches.
+Status PreserveFragmentWindows(std::span<Fragment* const> fragments, int thread_count);
+
+}  // namespace zenith
