@@ -37,7 +37,22 @@ PREDECESSORS = {
     "modules-old": [*MODULE_PACKAGES, "pandas<2.3", "scikit-learn<1.7"],
     "r-old": ["r-base<4.4", "r-ggplot2", "r-dplyr"],
 }
-PACKAGES = ENVIRONMENTS | PREDECESSORS
+
+# Small updates. NAME-4 is the new release, NAME-3 has its packages at another prefix, and NAME-2
+# has the previous patch releases or builds.
+UPDATED_SCIPY_PACKAGES = ["python=3.12.15", "numpy=2.5.4", "scipy=1.18.1", "matplotlib-base=3.11.2",
+                          "sympy=1.14.0", "h5py=3.16.0", "pandas=3.0.6", "scikit-learn=1.9.1"]
+UPDATES = {
+    "scipy-2": ["python=3.12.14", "numpy=2.5.3", "scipy=1.18.0", "matplotlib-base=3.11.1",
+                "sympy=1.14.0", "h5py=3.16.0", "pandas=3.0.5", "scikit-learn=1.9.0"],
+    "scipy-3": UPDATED_SCIPY_PACKAGES,
+    "scipy-4": UPDATED_SCIPY_PACKAGES,
+    "torch-2": ["python=3.12.15", "pytorch-cpu=2.10.0=cpu_mkl*_102"],
+    "torch-4": ["python=3.12.15", "pytorch-cpu=2.10.0=cpu_mkl*_103"],
+    "root-2": ["python=3.12.15", "root_base=6.38.02=cxx20*"],
+    "root-4": ["python=3.12.15", "root_base=6.38.04=cxx20*_0"],
+}
+PACKAGES = ENVIRONMENTS | PREDECESSORS | UPDATES
 
 
 def compile_bytecode(prefix: Path) -> None:
@@ -75,8 +90,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="install only this environment (repeatable; default: all)")
     parser.add_argument("--predecessors", action="store_true",
                         help="by default, install the older releases that `successor` needs")
+    parser.add_argument("--updates", action="store_true",
+                        help="by default, install both releases of `successor`'s small updates")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    default_names = list(PREDECESSORS if arguments.predecessors else ENVIRONMENTS)
+    default_names = list(UPDATES if arguments.updates else
+                         PREDECESSORS if arguments.predecessors else ENVIRONMENTS)
     install_corpus(arguments.directory.resolve(), arguments.environment or default_names)

@@ -16,6 +16,13 @@ REAL_PAIRS = {
        for name in ("scipy", "torch", "root", "gcc", "r", "modules")},
 }
 PAIR_NAMES = [*REAL_PAIRS, *jobs.GENERATED_PLANS]
+# Maps the name of a small update to its environment and its two releases in the corpus "updates".
+UPDATE_PAIRS = {
+    "scipy-prefix": ("scipy", "scipy-3", "scipy-4"),
+    "scipy-patch": ("scipy", "scipy-2", "scipy-4"),
+    "torch-rebuild": ("torch", "torch-2", "torch-4"),
+    "root-patch": ("root", "root-2", "root-4"),
+}
 
 
 @dataclasses.dataclass
@@ -46,10 +53,24 @@ def create_generated_jobs(workspace: Workspace, name: str, release: int,
             for index, command in enumerate(job.commands)]
 
 
+def create_update_pair(workspace: Workspace, name: str, has_all_programs: bool) -> ReleasePair:
+    """Without `has_all_programs`, the only program is the environment's job of `start`."""
+    environment, *releases = UPDATE_PAIRS[name]
+    if has_all_programs:
+        return ReleasePair(*(create_real_jobs(workspace, environment, "updates", release)
+                             for release in releases))
+    corpus = trees.open_corpus(workspace, "updates")
+    return ReleasePair(*([jobs.create_real_job(
+        workspace, environment, dataclasses.replace(corpus, name=release, releases=[release]),
+        release, jobs.REAL_JOBS[environment])] for release in releases))
+
+
 def create_pair(workspace: Workspace, name: str, arguments: argparse.Namespace) -> ReleasePair:
     if name in jobs.GENERATED_PLANS:
         return ReleasePair(*(create_generated_jobs(workspace, name, release, arguments)
                              for release in (arguments.release, arguments.release + 1)))
+    if name in UPDATE_PAIRS:
+        return create_update_pair(workspace, name, arguments.all_programs)
     corpus_name, predecessor, environment = REAL_PAIRS[name]
     return ReleasePair(create_real_jobs(workspace, environment, corpus_name, predecessor),
                        create_real_jobs(workspace, environment, "corpus", environment))

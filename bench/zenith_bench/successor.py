@@ -17,15 +17,21 @@ from .system import System
 from .zenith import Zenith
 
 # seen: the site ran this program before. unseen: it ran only others. other-site: another site ran
-# this program, so the proxy is empty. no-history: nobody has run anything.
-SCENARIOS = ["no-history", "seen", "unseen", "other-site"]
+# this program, so the proxy is empty. no-history: nobody has run anything. cached: like seen, but
+# the worker itself has run the program on the predecessor.
+SCENARIOS = ["no-history", "seen", "cached", "unseen", "other-site"]
 # The time for a report to reach the origin, and for what was learned to come back.
 REPORT_DELAY_S = 3
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--pair", action="append", choices=release_pairs.PAIR_NAMES, required=True,
+    parser.add_argument("--pair", action="append", required=True,
+                        choices=[*release_pairs.PAIR_NAMES, *release_pairs.UPDATE_PAIRS],
                         help="a release and its predecessor; repeatable")
+    parser.add_argument("--all-programs", action="store_true",
+                        help="run the twelve programs on a small update too, instead of one job")
+    parser.add_argument("--repack-predecessor", action="store_true",
+                        help="give the predecessor start packs, as a release with a history has")
     parser.add_argument("--scenario", action="append", choices=SCENARIOS,
                         help="repeatable (default: all)")
     parser.add_argument("--max-programs", type=int, help="measure only this many per scenario")
@@ -42,9 +48,9 @@ def count_seen_programs(pair: ReleasePair) -> int:
     return len(pair.new_jobs) - len(pair.new_jobs) // 3
 
 
-def run_history(deployed: Deployment, history_jobs: list[Job]) -> None:
+def run_history(deployed: Deployment, history_jobs: list[Job], round_count: int = 3) -> None:
     """Runs the job of rank r about 3 / r times and at least once, each time on a new worker."""
-    for round_number in (1, 2, 3):
+    for round_number in range(1, round_count + 1):
         for job in history_jobs if round_number == 1 else history_jobs[:3 // round_number]:
             worker = deployed.add_workers()[0]
             if error := workers.run_storm([worker], job, 0)[0].error:
@@ -64,6 +70,10 @@ def prepare_history(paths: workspace.Workspace, system: System, pair: ReleasePai
     system.publish_tree(history_jobs[0].tree)
     with deploy_system(paths, system, arguments) as deployed:
         run_history(deployed, history_jobs[:count_seen_programs(pair)])
+        if arguments.repack_predecessor:
+            system.repack_release(deployed.site, history_jobs[0].tree.releases[0])
+            time.sleep(REPORT_DELAY_S)
+            run_history(deployed, history_jobs[:1], round_count=1)
         wan_bytes = deployed.site.network.get_counters()["wan_bytes"]
         if not arguments.repack:
             system.publish_to_site(deployed.site, new_tree)
@@ -81,11 +91,13 @@ def measure_scenario(paths: workspace.Workspace, systems: list[System], pair: Re
     seen_count = count_seen_programs(pair)
     selected = pair.new_jobs[seen_count:] if scenario == "unseen" else pair.new_jobs[:seen_count]
     for job in selected[:arguments.max_programs] * arguments.repeats:
+        previous_job = pair.old_jobs[pair.new_jobs.index(job)] if scenario == "cached" else None
         for system in systems:
             if isinstance(system, Zenith):
                 system.restores_proxy_caches = scenario != "other-site"
             with deploy_system(paths, system, arguments) as deployed:
-                measurement = start.measure_states(deployed, job, None, arguments)["cold-proxy"]
+                measurement = start.measure_states(deployed, job, previous_job,
+                                                   arguments)["cold-proxy"]
             print(f"{arguments.case}, {scenario}, {job.name}, {system.label}: "
                   f"{measurement['p99_s']:.2f} s, {measurement['lan_bytes'] / 1e6:.0f} MB",
                   file=sys.stderr)

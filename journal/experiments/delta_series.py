@@ -2,7 +2,8 @@
 
 Each release has a new prefix and updates one package. Run it as root from the project's root:
 
-    ZENITH_BINARY=build/release/zenith /usr/bin/python3 journal/experiments/delta_series.py DIRECTORY
+    export PYTHONPATH=tests ZENITH_BINARY=build/release/zenith
+    /usr/bin/python3 journal/experiments/delta_series.py DIRECTORY
 """
 
 import concurrent.futures
@@ -15,7 +16,6 @@ import time
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, "tests")
 from harness.cluster import Cluster
 
 VERSIONS = {
