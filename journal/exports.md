@@ -24,7 +24,7 @@ store by the reader of `zenith cat`. None of the rejected options below was buil
 ## What failed
 
 - The first stream was in the pax format. The comparison with a mount showed that `mksquashfs` 4.5.1 drops the leading slash of a long
-  symlink target in a pax header. It reads GNU headers correctly. In that mode it also ignores `-root-time` and `-root-uid`.
+  symlink target in a pax header. Symlinks now get GNU headers; the rest keeps pax, for its extended attributes. With a tar stream it also ignores `-root-time` and `-root-uid`.
 - Root's mount daemon, which runs as `zenith-mount`, could not open a store below a private directory. The broker now opens the index and the
   segments for it, and nothing else there.
 

@@ -99,6 +99,67 @@ def test_export_has_no_set_user_id_program(cluster, output, tmp_path, export_for
     assert (unpack_export(export_format, output) / "app/program").stat().st_mode == 0o100755
 
 
+def describe_links_and_attributes(directory):
+    """Returns the sorted names of each inode, and the user attributes of each path."""
+    names_by_inode, attributes = {}, {}
+    for path in sorted(directory.rglob("*")):
+        name = str(path.relative_to(directory))
+        names_by_inode.setdefault(path.lstat().st_ino, []).append(name)
+        attributes[name] = {key: os.getxattr(path, key)
+                            for key in os.listxattr(path, follow_symlinks=False)}
+    return sorted(names_by_inode.values()), attributes
+
+
+def write_linked_tree(directory):
+    write_tree(directory, {"a/file": "content", "a/copy": "content", "b": None, "link": Path("a")})
+    for name in ("a/second", "b/" + "n" * 200):
+        os.link(directory / "a/file", directory / name)
+    os.link(directory / "link", directory / "b/link", follow_symlinks=False)
+    for name in ("a/file", "b"):
+        for key, value in {"user.empty": b"", "user.binary": bytes(range(256))}.items():
+            os.setxattr(directory / name, key, value)
+    (directory / "a/file").chmod(0o444)
+    return directory
+
+
+@for_each_format
+def test_export_keeps_hard_links_and_attributes(cluster, output, tmp_path, export_format):
+    cluster.publish(write_linked_tree(tmp_path / "source"), "sw/v1")
+    cluster.run_publisher_command("cp", "sw/v1", "sw/v2")
+    cluster.publish(tmp_path / "source", "sw/v3")
+    run_export(cluster, export_format, output, "sw")
+    directory = unpack_export(export_format, output) / "sw"
+    actual = describe_links_and_attributes(directory)
+    assert actual == describe_links_and_attributes(cluster.start_mount().path / "sw")
+    assert ["v2/a/file", "v2/a/second", "v2/b/" + "n" * 200] in actual[0]
+    assert actual[1]["v1/b"]["user.empty"] == b""
+    partial = tmp_path / "partial"
+    run_export(cluster, export_format, partial, "sw/v1/b", "--no-xattrs")
+    path = unpack_export(export_format, partial) / "sw/v1/b" / ("n" * 200)
+    assert (path.read_text(), os.listxattr(path), os.listxattr(path.parent)) == ("content", [], [])
+
+
+def test_image_refuses_an_attribute_name_that_mksquashfs_would_change(cluster, output, tmp_path):
+    source = write_tree(tmp_path / "source", {"file": ""})
+    os.setxattr(source / "file", "user.a b", b"value")
+    cluster.publish(source, "sw")
+    assert "use --no-xattrs" in run_failing_export(cluster, "squashfs", output, "sw")
+    run_export(cluster, "tree", output, "sw")
+    assert os.getxattr(output / "sw/file", "user.a b") == b"value"
+
+
+def test_tree_takes_no_outdated_link_or_attribute_from_the_earlier_one(cluster, output, tmp_path):
+    source, earlier = write_linked_tree(tmp_path / "source"), tmp_path / "earlier"
+    cluster.publish(source, "sw")
+    run_export(cluster, "tree", earlier, "sw")
+    (source / "a/second").unlink()
+    shutil.copy2(source / "a/file", source / "a/second")
+    os.setxattr(source / "a/copy", "user.new", b"1")
+    cluster.publish(source, "sw")
+    assert run_export(cluster, "tree", output, "sw", "--link-dest", earlier)["linked_files"] == 1
+    assert describe_links_and_attributes(output / "sw") == describe_links_and_attributes(source)
+
+
 def test_tree_links_only_the_files_that_are_still_the_same(cluster, output, tmp_path):
     for name in ("same", "tampered", "changed"):
         cluster.publish({"data": generate_content(name)}, f"app/{name}")

@@ -53,8 +53,9 @@ Status ValidateExportOptions(const ExportCommandOptions& options) {
     return InvalidArgumentError("--prune needs --format store");
   if (!output.link_directory.empty() && options.format != "tree")
     return InvalidArgumentError("--link-dest needs --format tree");
-  if (output.variants.is_enabled && options.format == "store")
-    return InvalidArgumentError("a store keeps variant symlinks; give the variables to its mounts");
+  if ((output.variants.is_enabled || !output.keeps_extended_attributes) &&
+      options.format == "store")
+    return InvalidArgumentError("give --variant and --no-xattrs to the mounts of a store");
   if (std::ranges::count(output.paths, "") > 0)
     return InvalidArgumentError("a PATH is empty; write / for the whole repository");
   return OkStatus();
@@ -133,6 +134,8 @@ const CommandRegistration kRegistration(
                      "Hard-link the unchanged files of this earlier tree instead of fetching them")
           .SetValueName("DIR")
           .RejectEmptyValue();
+      command.AddNegatedFlag("--no-xattrs", output.keeps_extended_attributes,
+                             "Omit the extended attributes from a tree or an image");
       AddVariantOptions(command, output.variants);
       command.AddFlag("--json", options->json, "Print the result as JSON");
       command.AddExample(

@@ -20,10 +20,11 @@ struct ExportOptions {
   PublicKey trusted_root;
   std::optional<std::string> revision;  // A number or a tag. Nullopt is the newest.
   std::vector<std::string> paths;
-  std::string output_path;     // Absolute, and without a trailing slash.
-  bool should_prune = false;   // For a store.
-  std::string link_directory;  // For a tree: an earlier one, or empty.
-  VariantLinks variants;       // For a tree or an image.
+  std::string output_path;                // Absolute, and without a trailing slash.
+  bool should_prune = false;              // For a store.
+  std::string link_directory;             // For a tree: an earlier one, or empty.
+  VariantLinks variants;                  // For a tree or an image.
+  bool keeps_extended_attributes = true;  // Likewise.
   ProgressCallback on_progress = [](std::string_view, uint64_t, uint64_t) {};
 };
 

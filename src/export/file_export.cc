@@ -176,7 +176,8 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
     source->SetStore(store.get());
     ZENITH_RETURN_IF_ERROR(source->LoadMetadata(root, paths).status());
   }
-  const FileSelection selection(reader, root, paths);
+  FileSelection selection(reader, root, paths, options.keeps_extended_attributes);
+  ZENITH_RETURN_IF_ERROR(selection.FindHardLinks());
   ZENITH_RETURN_IF_ERROR(AddDirectoriesAndLinks(selection, options.variants, *sink));
   ZENITH_RETURN_IF_ERROR(AddRevisionFile(revision, *sink));
   ZENITH_ASSIGN_OR_RETURN(const MissingContent missing,
@@ -192,6 +193,8 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
   }
   ZENITH_RETURN_IF_ERROR(WriteFiles(selection, store_fetcher ? *store_fetcher : source->fetcher(),
                                     reader, missing, *sink, options.on_progress));
+  for (const auto& [path, first_path] : selection.hard_links())
+    ZENITH_RETURN_IF_ERROR(sink->AddHardLink(path, first_path));
   ZENITH_RETURN_IF_ERROR(sink->Finish());
   ZENITH_RETURN_IF_ERROR(MoveToTarget(output, options.output_path, format, *root));
   ExportResult result = {revision.revision, source->fetcher().GetStatistics().fetched_bytes,

@@ -1,5 +1,6 @@
 #include "export/file_selection.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/first_error.h"
@@ -26,7 +27,38 @@ Status VisitSubtree(const TreeReader& reader, const std::string& path, const Ent
 
 }  // namespace
 
-Status FileSelection::VisitEntries(const EntryVisitor& visit) const {
+Status FileSelection::FindHardLinks() {
+  // By anchor directory and link ID. One of those names may have been changed alone.
+  std::map<std::pair<std::string, uint64_t>, std::vector<StreamedFile>> files;
+  return VisitEntries([&](const std::string& path, const Entry& entry) {
+    const std::optional<HardLink>& link = entry.GetMetadata().hard_link;
+    if (!link) return OkStatus();
+    std::string anchor = path;
+    for (uint64_t level = 0; level <= link->anchor_distance && !anchor.empty(); ++level)
+      anchor.resize(anchor.find('/') == std::string::npos ? 0 : anchor.rfind('/'));
+    Entry file = entry;
+    file.SetHardLink(std::nullopt);
+    std::vector<StreamedFile>& candidates = files[{anchor, link->id}];
+    const auto first = std::ranges::find_if(candidates, [&](const StreamedFile& candidate) {
+      return HaveSameAttributesAndContent(candidate.entry, file);
+    });
+    if (first != candidates.end()) {
+      hard_links_.emplace(path, first->path);
+    } else {
+      candidates.push_back({path, std::move(file)});
+    }
+    return OkStatus();
+  });
+}
+
+Status FileSelection::VisitEntries(const EntryVisitor& visitor) const {
+  const EntryVisitor visit = [&](const std::string& path, const Entry& entry) {
+    if (hard_links_.contains(path)) return OkStatus();
+    if (keeps_extended_attributes_ || entry.metadata == nullptr) return visitor(path, entry);
+    Entry copy = entry;
+    copy.SetAttributes({});
+    return visitor(path, copy);
+  };
   std::set<std::string> ancestors;
   for (const TreePath& path : paths_) {
     for (size_t depth = 0; depth <= path.size(); ++depth) {

@@ -32,6 +32,8 @@ class FileSink {
   // `path` and `file` must outlive the result.
   virtual StatusOr<std::unique_ptr<Writer>> OpenFile(const std::string& path,
                                                      const Entry& file) = 0;
+  // Call once the file or symlink `first_path` is complete.
+  virtual Status AddHardLink(const std::string& path, const std::string& first_path) = 0;
   // Completes the output. The caller makes it durable.
   virtual Status Finish() = 0;
 };

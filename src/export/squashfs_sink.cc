@@ -16,80 +16,114 @@ namespace {
 constexpr const char* kProgramAdvice =
     "--format squashfs needs mksquashfs, of squashfs-tools 4.5 or later";
 
+using Archive = std::unique_ptr<archive, decltype(&archive_write_free)>;
+using Header = std::unique_ptr<archive_entry, decltype(&archive_entry_free)>;
+
+Status CheckResult(const Archive& stream, int64_t result) {
+  if (result >= 0) return OkStatus();
+  const char* message = archive_error_string(stream.get());
+  return UnavailableError("cannot write to mksquashfs: {}; {}", message != nullptr ? message : "",
+                          kProgramAdvice);
+}
+
+Header MakeHeader(const std::string& path, const Entry& entry) {
+  Header header(archive_entry_new(), archive_entry_free);
+  const mode_t type = entry.is_file() ? AE_IFREG : entry.is_directory() ? AE_IFDIR : AE_IFLNK;
+  archive_entry_copy_pathname(header.get(), path.c_str());
+  archive_entry_set_mode(header.get(), type | GetExportedMode(entry));
+  archive_entry_set_uid(header.get(), entry.uid);
+  archive_entry_set_gid(header.get(), entry.gid);
+  // SquashFS has unsigned 32-bit seconds.
+  archive_entry_set_mtime(header.get(), std::clamp<int64_t>(entry.mtime.seconds, 0, UINT32_MAX), 0);
+  archive_entry_set_size(header.get(), entry.is_file() ? static_cast<int64_t>(entry.size) : 0);
+  if (entry.is_symlink()) archive_entry_copy_symlink(header.get(), entry.symlink_target.c_str());
+  for (const auto& [name, value] : entry.GetMetadata().attributes)
+    archive_entry_xattr_add_entry(header.get(), name.c_str(), value.data(), value.size());
+  return header;
+}
+
+class MemberWriter final : public FileSink::Writer {
+ public:
+  explicit MemberWriter(const Archive& stream) : stream_(stream) {}
+  Status Write(std::string_view bytes) override {
+    return CheckResult(stream_, archive_write_data(stream_.get(), bytes.data(), bytes.size()));
+  }
+  Status Close() override {
+    return CheckResult(stream_, archive_write_finish_entry(stream_.get()));
+  }
+
+ private:
+  const Archive& stream_;
+};
+
+// Only a pax header holds extended attributes, but in one, mksquashfs 4.5.1 drops the leading slash
+// of a long symlink target. So two unbuffered writers take turns.
 class SquashfsSink final : public FileSink {
  public:
   SquashfsSink(pid_t pid, FileDescriptor pipe) : pid_(pid), pipe_(std::move(pipe)) {}
   ~SquashfsSink() override {
+    for (const Archive* stream : {&pax_, &gnu_}) archive_write_fail(stream->get());
     if (pid_ == 0) return;
     kill(pid_, SIGKILL);
     WaitForProcess(pid_).IgnoreError();
-    archive_write_fail(archive_.get());
   }
 
-  Status OpenArchive() {
-    // In a pax header, mksquashfs 4.5.1 drops the leading slash of a long symlink target.
-    ZENITH_RETURN_IF_ERROR(CheckResult(archive_write_set_format_gnutar(archive_.get())));
-    ZENITH_RETURN_IF_ERROR(CheckResult(archive_write_set_bytes_per_block(archive_.get(), kMiB)));
-    ZENITH_RETURN_IF_ERROR(CheckResult(archive_write_set_bytes_in_last_block(archive_.get(), 1)));
-    return CheckResult(archive_write_open_fd(archive_.get(), pipe_.get()));
+  Status OpenArchives() {
+    ZENITH_RETURN_IF_ERROR(CheckResult(gnu_, archive_write_set_format_gnutar(gnu_.get())));
+    ZENITH_RETURN_IF_ERROR(CheckResult(pax_, archive_write_set_format_pax_restricted(pax_.get())));
+    ZENITH_RETURN_IF_ERROR(CheckResult(
+        pax_, archive_write_set_options(pax_.get(), "hdrcharset=BINARY,xattrheader=LIBARCHIVE")));
+    for (const Archive* stream : {&pax_, &gnu_}) {
+      ZENITH_RETURN_IF_ERROR(
+          CheckResult(*stream, archive_write_set_bytes_per_block(stream->get(), 0)));
+      ZENITH_RETURN_IF_ERROR(
+          CheckResult(*stream, archive_write_open_fd(stream->get(), pipe_.get())));
+    }
+    return OkStatus();
   }
 
   int GetMaxThreadCount() const override { return 1; }
 
   Status AddEntry(const std::string& path, const Entry& entry) override {
     if (path.empty()) return OkStatus();
-    const std::unique_ptr<archive_entry, decltype(&archive_entry_free)> header(archive_entry_new(),
-                                                                               archive_entry_free);
-    const mode_t type = entry.is_file() ? AE_IFREG : entry.is_directory() ? AE_IFDIR : AE_IFLNK;
-    archive_entry_copy_pathname(header.get(), path.c_str());
-    archive_entry_set_mode(header.get(), type | GetExportedMode(entry));
-    archive_entry_set_uid(header.get(), entry.uid);
-    archive_entry_set_gid(header.get(), entry.gid);
-    // SquashFS has unsigned 32-bit seconds.
-    archive_entry_set_mtime(header.get(), std::clamp<int64_t>(entry.mtime.seconds, 0, UINT32_MAX),
-                            0);
-    archive_entry_set_size(header.get(), entry.is_file() ? static_cast<int64_t>(entry.size) : 0);
-    if (entry.is_symlink()) archive_entry_copy_symlink(header.get(), entry.symlink_target.c_str());
-    return CheckResult(archive_write_header(archive_.get(), header.get()));
+    // libarchive percent-encodes these, and mksquashfs 4.5.1 does not decode them.
+    const auto is_encoded = [](unsigned char byte) {
+      return byte <= ' ' || byte > '~' || byte == '%' || byte == '=';
+    };
+    for (const auto& [name, value] : entry.GetMetadata().attributes) {
+      if (std::ranges::none_of(name, is_encoded)) continue;
+      return InvalidArgumentError(
+          "mksquashfs cannot take the name of the attribute {} of {}; use --no-xattrs, or --format "
+          "tree",
+          Quote(name), Quote(path));
+    }
+    const Archive& stream = entry.is_symlink() ? gnu_ : pax_;
+    return CheckResult(stream, archive_write_header(stream.get(), MakeHeader(path, entry).get()));
   }
 
   StatusOr<std::unique_ptr<Writer>> OpenFile(const std::string& path, const Entry& file) override {
     ZENITH_RETURN_IF_ERROR(AddEntry(path, file));
-    return std::make_unique<MemberWriter>(*this);
+    return std::make_unique<MemberWriter>(pax_);
+  }
+
+  Status AddHardLink(const std::string& path, const std::string& first_path) override {
+    const Header header = MakeHeader(path, Entry());
+    archive_entry_copy_hardlink(header.get(), first_path.c_str());
+    return CheckResult(gnu_, archive_write_header(gnu_.get(), header.get()));
   }
 
   Status Finish() override {
-    ZENITH_RETURN_IF_ERROR(CheckResult(archive_write_close(archive_.get())));
+    ZENITH_RETURN_IF_ERROR(CheckResult(pax_, archive_write_close(pax_.get())));
     pipe_.Reset();
     if (WaitForSuccessfulExit(std::exchange(pid_, 0))) return OkStatus();
     return UnavailableError("mksquashfs has failed; {}", kProgramAdvice);
   }
 
  private:
-  class MemberWriter final : public Writer {
-   public:
-    explicit MemberWriter(SquashfsSink& sink) : sink_(sink) {}
-    Status Write(std::string_view bytes) override {
-      return sink_.CheckResult(
-          archive_write_data(sink_.archive_.get(), bytes.data(), bytes.size()));
-    }
-    Status Close() override { return OkStatus(); }
-
-   private:
-    SquashfsSink& sink_;
-  };
-
-  Status CheckResult(int64_t result) const {
-    if (result >= 0) return OkStatus();
-    const char* message = archive_error_string(archive_.get());
-    return UnavailableError("cannot write to mksquashfs: {}; {}", message != nullptr ? message : "",
-                            kProgramAdvice);
-  }
-
   pid_t pid_;
   FileDescriptor pipe_;
-  const std::unique_ptr<archive, decltype(&archive_write_free)> archive_{archive_write_new(),
-                                                                         archive_write_free};
+  const Archive pax_{archive_write_new(), archive_write_free};
+  const Archive gnu_{archive_write_new(), archive_write_free};
 };
 
 }  // namespace
@@ -122,7 +156,7 @@ StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, c
   posix_spawn_file_actions_destroy(&actions);
   if (error_number != 0) return ErrnoError(error_number, kProgramAdvice);
   auto sink = std::make_unique<SquashfsSink>(pid, std::move(writer));
-  ZENITH_RETURN_IF_ERROR(sink->OpenArchive());
+  ZENITH_RETURN_IF_ERROR(sink->OpenArchives());
   return sink;
 }
 

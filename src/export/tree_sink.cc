@@ -1,5 +1,7 @@
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -7,6 +9,7 @@
 #include "base/file_system.h"
 #include "base/thread_pool.h"
 #include "export/file_sink.h"
+#include "publish/file_attributes.h"
 
 namespace zenith {
 namespace {
@@ -19,6 +22,11 @@ Status SetAttributes(const std::string& path, const Entry& entry) {
   static const bool kIsRoot = geteuid() == 0;
   const timespec time = {entry.mtime.seconds, entry.mtime.nanoseconds};
   const std::array<timespec, 2> times = {time, time};
+  for (const auto& [name, value] : entry.GetMetadata().attributes) {
+    if (lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) == 0) continue;
+    return FailedPreconditionError("{}; --no-xattrs omits them",
+                                   PathError("set the extended attributes of", path));
+  }
   // EINVAL and EPERM come from a user namespace and from NFS with root_squash.
   if (kIsRoot && lchown(path.c_str(), entry.uid, entry.gid) != 0 && errno != EINVAL &&
       errno != EPERM)
@@ -31,10 +39,8 @@ Status SetAttributes(const std::string& path, const Entry& entry) {
 }
 
 // The content is hashed, because anybody may have changed the earlier tree.
-bool IsSameFile(const std::string& path, const Entry& entry) {
-  struct stat attributes = {};
-  if (lstat(path.c_str(), &attributes) != 0 ||
-      attributes.st_mode != (S_IFREG | GetExportedMode(entry)) ||
+bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry) {
+  if (attributes.st_mode != (S_IFREG | GetExportedMode(entry)) ||
       std::cmp_not_equal(attributes.st_size, entry.size) ||
       attributes.st_mtim.tv_sec != entry.mtime.seconds ||
       // Lustre stores whole seconds.
@@ -44,9 +50,12 @@ bool IsSameFile(const std::string& path, const Entry& entry) {
     return false;
   }
   const auto file = GetRealFileSystem().OpenFile(path, OpenMode::kRead);
+  const std::optional<LocalAttributes> local = ReadLocalAttributes(path);
+  if (!file.ok() || !local || local->user_attributes != entry.GetMetadata().attributes)
+    return false;
   Hasher hasher;
   std::string buffer(std::min(entry.size, kMiB), '\0');
-  for (uint64_t offset = 0; file.ok() && offset < entry.size; offset += buffer.size())
+  for (uint64_t offset = 0; offset < entry.size; offset += buffer.size())
     hasher.Update(std::string_view(buffer).substr(0, (*file)->ReadAt(offset, buffer).value_or(0)));
   return hasher.Finish() == entry.content_hash;
 }
@@ -100,8 +109,21 @@ class TreeSink final : public FileSink {
 
   bool TryReuseFile(const std::string& path, const Entry& file) override {
     const std::string earlier = link_directory_ + "/" + path;
-    return !link_directory_.empty() && IsSameFile(earlier, file) &&
-           link(earlier.c_str(), (root_ + "/" + path).c_str()) == 0;
+    struct stat attributes = {};
+    if (link_directory_.empty() || lstat(earlier.c_str(), &attributes) != 0 ||
+        !IsSameFile(earlier, attributes, file))
+      return false;
+    // The names of one earlier file may be separate files now.
+    if (const MutexLock lock(mutex_); !reused_inodes_.insert(attributes.st_ino).second)
+      return false;
+    return link(earlier.c_str(), (root_ + "/" + path).c_str()) == 0;
+  }
+
+  Status AddHardLink(const std::string& path, const std::string& first_path) override {
+    const std::string output = root_ + "/" + path;
+    if (linkat(AT_FDCWD, (root_ + "/" + first_path).c_str(), AT_FDCWD, output.c_str(), 0) == 0)
+      return OkStatus();
+    return PathError("create the hard link", output);
   }
 
   StatusOr<std::unique_ptr<Writer>> OpenFile(const std::string& path, const Entry& file) override {
@@ -121,6 +143,8 @@ class TreeSink final : public FileSink {
   const std::string root_;
   const std::string link_directory_;
   std::vector<std::pair<std::string, Entry>> directories_;
+  Mutex mutex_;
+  absl::flat_hash_set<ino_t> reused_inodes_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace
