@@ -23,3 +23,24 @@ sent every site's push. By estimate, 120 sites took 18 to 41 s for a release of 
 |---|---|---|
 | Before | 746, 33, 1 | 29.8 |
 | After | 279, 238, 267 | 10.7 |
+
+## An overloaded replica
+
+`--sites 12 --push-mb 64 --replica-mbit 20 300 300`, where workers prefer the slow replica, and the same with three of 200 Mbit/s. Each cell has the last
+site's time as a multiple of what the links allow, from single runs on a loaded machine.
+
+| Rule | 20, 300, 300 | 200, 200, 200 |
+|---|---|---|
+| Fewest outstanding bytes | 4.2 | 1.04 |
+| Weighted by each replica's recent time per byte ([patch](experiments/weighted-balancing.patch)) | 6.5 | 1.58 |
+| Unweighted, and a slow fetch moves to a replica that was much faster | 3.8, 4.6 | 1.18, 1.44 |
+| **The same, and a replica without a measurement counts as faster** | 2.1, 2.5 | 1.06 |
+
+**A wrong guess** was that the choice at the start needed more knowledge. A push begins before the other replicas' manifests arrive, so its first window goes to
+the named replica. If that is slow, the link counts as slow, nothing else starts, and no other replica is ever measured. Only moving a running fetch helps.
+
+The rest is not explained. The link's estimator and its rate limit still treat one replica's losses as the site's, and objects up to 128 KiB are not balanced.
+Without the weights, a replica gets one fetch after each exclusion of 5 s.
+
+I also feared that the other replicas' throughput would hide a slow named one from the workers during a push. A read of 12 MB at 8 or 20 Mbit/s took 2.4 and
+2.5 s, against 9.0 and 6.1 s without balancing, so a correction of the reported rate was dropped.

@@ -256,6 +256,7 @@ void MissCollapser::CheckPendingObjects() {
     if (object.is_loading && IsLoadingStalled()) object.is_loading = false;
     MoveWaitersToNamedUpstream(object);
     for (Attempt& attempt : object.attempts) {
+      if (attempt.fetch) attempt.fetch->Rebalance();
       if (attempt.waiters.empty()) continue;
       const uint64_t rate = GetProgressRate(object, attempt);
       std::erase_if(attempt.waiters, [rate](const MissWaiter& waiter) {

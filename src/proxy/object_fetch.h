@@ -59,6 +59,8 @@ class ObjectFetch : public LinkTransfer {
   // Returns the link's throughput if this download, or the queue ahead of it, has advanced within
   // `period`. Otherwise returns 0.
   virtual double GetRecentBytesPerSecond(Duration period, MonotonicTime now) const = 0;
+  // Call now and then. May start the download again at another source.
+  virtual void Rebalance() {}
   bool HasStarted() const { return call_ != nullptr; }
   // The sibling or the upstream. It may change when the download starts.
   const std::string& source_url() const { return source_url_; }

@@ -26,6 +26,11 @@ inline constexpr std::chrono::milliseconds kMinEarlyRangeRoundTrip{25};
 // after it has only lacked the object.
 inline constexpr std::chrono::seconds kBalancingBackoff{30};
 inline constexpr std::chrono::seconds kNotFoundBalancingBackoff{1};
+// A balanced fetch of this age moves once, to a replica that has lately delivered as many bytes in
+// less time than that age, and than the rest would take divided by kRebalancingGain.
+inline constexpr std::chrono::milliseconds kMinRebalancingAge{600};
+inline constexpr double kRebalancingGain = 3;
+inline constexpr std::chrono::seconds kSlowBalancingBackoff{5};
 // Hints are dropped beyond these counts. Requests are bounded by the server's connections.
 inline constexpr size_t kMaxPendingObjects = 32768;
 inline constexpr size_t kMaxPostedHints = 1 << 20;

@@ -117,6 +117,15 @@ TEST_F(UpstreamBalancerTest, AnAlternativeThatLacksThePacksFailsNoRequest) {
   EXPECT_GT(CountPackRequests(second_), 0);
 }
 
+TEST_F(UpstreamBalancerTest, FetchesLeaveTheNamedUpstreamIfAnotherIsMuchFaster) {
+  PollManifests();
+  HoldPacks(first_);
+  AddPacks(second_);
+  FetchPacks(/*is_speculative=*/true);
+  EXPECT_GT(CountPackRequests(first_), 0);
+  EXPECT_EQ(CountPackRequests(second_), kPackCount);
+}
+
 TEST_F(UpstreamBalancerTest, AStalledAlternativeIsOvertakenAndLeft) {
   PollManifests();
   AddPacks(first_);

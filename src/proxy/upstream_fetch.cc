@@ -46,22 +46,46 @@ MonotonicTime UpstreamFetch::GetEarliestStartTime() const {
 }
 
 void UpstreamFetch::Start() {
-  ProxyMetrics::Get().upstream_fetches.Increment();
   is_running_ = true;
-  start_time_ = GetMonotonicTime();
   const auto& [object, route] = std::tie(request().object, request().route);
-  reservation_ = window_.RecordStart(request().GetExpectedBytes(), queue_time_, start_time_);
-  if (route.is_balanced && priority() != FetchPriority::kDemand) {
-    UpstreamBalancer::Choice choice = balancer_.ChooseUpstream(route.upstream_url, object.hash);
-    SetSourceUrl(std::move(choice.url));
-    extra_latency_ = choice.extra_latency;
+  reservation_ = window_.RecordStart(request().GetExpectedBytes(), queue_time_, GetMonotonicTime());
+  SendRequestTo(route.is_balanced && priority() != FetchPriority::kDemand
+                    ? balancer_.ChooseUpstream(route.upstream_url, object.hash)
+                    : UpstreamBalancer::Choice{route.upstream_url});
+}
+
+// Without this, the last packs of a push would wait for an overloaded replica while others idle.
+void UpstreamFetch::Rebalance() {
+  const double seconds = ToSeconds(GetMonotonicTime() - start_time_);
+  if (!request().route.is_balanced || request().range || !is_running_ || is_finished() ||
+      was_rebalanced_ || seconds < ToSeconds(proxy_tuning::kMinRebalancingAge)) {
+    return;
   }
-  outstanding_bytes_ = reservation_->reserved_bytes;
+  const auto size = static_cast<double>(request().object.size);
+  const auto received_bytes = static_cast<double>(GetLeadingCall()->GetProgress().body_bytes);
+  const double remaining_seconds = (size - received_bytes) * seconds / (received_bytes + 1);
+  const double max_seconds = std::min(seconds, remaining_seconds / proxy_tuning::kRebalancingGain);
+  auto choice =
+      balancer_.FindFasterUpstream(request().route.upstream_url, source_url(), max_seconds / size,
+                                   /*default_seconds_per_byte=*/seconds / size);
+  if (!choice) return;
+  was_rebalanced_ = true;
+  balancer_.ExcludeUpstream(source_url(), proxy_tuning::kSlowBalancingBackoff);
+  SendRequestTo(*std::move(choice));
+}
+
+void UpstreamFetch::SendRequestTo(UpstreamBalancer::Choice choice) {
+  ProxyMetrics::Get().upstream_fetches.Increment();
+  start_time_ = GetMonotonicTime();
+  balancer_.RemoveOutstandingBytes(source_url(), outstanding_bytes_);
+  SetSourceUrl(std::move(choice.url));
+  extra_latency_ = choice.extra_latency;
+  outstanding_bytes_ = request().GetExpectedBytes();
   balancer_.AddOutstandingBytes(source_url(), outstanding_bytes_);
-  HttpClientRequest http_request{.url = source_url() + MakeObjectUrlPath(object.hash),
+  HttpClientRequest http_request{.url = source_url() + MakeObjectUrlPath(request().object.hash),
                                  .stall_timeout = proxy_tuning::kUpstreamStallTimeout,
                                  .reconnect_delay = kReconnectDelay};
-  ApplyCacheBypass(route.cache_bypass, http_request);
+  ApplyCacheBypass(request().route.cache_bypass, http_request);
   SendRequest(std::move(http_request));
 }
 
@@ -76,15 +100,19 @@ void UpstreamFetch::RecordResult(const StatusOr<HttpClientResponse>& result) {
   if (result.ok() && result->status == 200 && !link().accepts_ranges) {
     link().accepts_ranges = result->headers.Get("Accept-Ranges") == "bytes";
   }
-  if (result.ok() && result->status == 200 && reservation_) {
+  if (result.ok() && result->status == 200 && result->body.size() > kMaxSmallTransferBytes) {
+    balancer_.RecordDelivery(source_url(), result->body.size(), result->total_time);
+  }
+  if (result.ok() && result->status == 200 && reservation_ && !was_rebalanced_) {
     // The window would take the longer path of another replica for a queue.
     const Duration delay = result->time_to_first_byte;
     window_.RecordDelivery(*reservation_, result->body.size(),
                            std::max(delay - extra_latency_, delay / 2), GetMonotonicTime());
     LogDebug(
-        "fetched {} of {} bytes: queued {:.3f} s, connect {:.3f} s, first byte {:.3f} s, total "
+        "fetched {} of {} bytes from {}: queued {:.3f} s, connect {:.3f} s, first byte {:.3f} s, "
+        "total "
         "{:.3f} s",
-        request().object.hash, result->body.size(),
+        request().object.hash, result->body.size(), source_url(),
         ToSeconds(reservation_->start_time - creation_time_), ToSeconds(result->connect_time),
         ToSeconds(result->time_to_first_byte), ToSeconds(result->total_time));
   }

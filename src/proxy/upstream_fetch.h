@@ -16,8 +16,10 @@ class UpstreamFetch final : public ObjectFetch {
 
   void Promote(FetchPriority priority, uint64_t flow_id) override;
   double GetRecentBytesPerSecond(Duration period, MonotonicTime now) const override;
+  void Rebalance() override;
 
  private:
+  void SendRequestTo(UpstreamBalancer::Choice choice);
   MonotonicTime GetEarliestStartTime() const override;
   void Start() override;
   void SetSuspended(bool is_suspended) override;
@@ -33,6 +35,7 @@ class UpstreamFetch final : public ObjectFetch {
   MonotonicTime start_time_;                   // Of the start or the last resumption.
   std::optional<FetchWindow::Fetch> reservation_;
   bool is_running_ = false;
+  bool was_rebalanced_ = false;
 };
 
 }  // namespace zenith
