@@ -98,7 +98,9 @@ void CutOutCheckpoints(Slice& slice, std::vector<Candidate> checkpoints, BlockCa
 
 }  // namespace
 
-uint64_t ChooseProvenPercent(const PrefetchStream& stream) {
+uint64_t ChooseProvenPercent(const PrefetchStream& stream, bool is_unordered) {
+  // Only the urgent slices of such a job are read while its budget still limits it.
+  if (is_unordered) return stream.is_urgent ? 100 : kSteadyProvenPercent;
   const uint64_t available_bytes = stream.GetAvailableBytes();
   const bool has_spare_budget = available_bytes > stream.limits.initial_bytes / 2;
   // A job that misses needs a growing budget, since it leaves predictions unread.

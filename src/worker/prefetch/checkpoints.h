@@ -7,7 +7,7 @@ namespace zenith {
 
 // Returns the percentage of the LAN bytes of the next slice of `stream` that checkpoints should
 // prove. Any result keeps the bound on waste: a low one costs lookahead, and a high one requests.
-uint64_t ChooseProvenPercent(const PrefetchStream& stream);
+uint64_t ChooseProvenPercent(const PrefetchStream& stream, bool is_unordered = false);
 
 // Takes checkpoints out of the stored pages of `slice`, until their reads and those of its watched
 // files would prove the use of `min_stored_bytes` of `blocks`, a subset of `slice.blocks`. Returns

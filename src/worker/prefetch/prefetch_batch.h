@@ -103,8 +103,9 @@ struct PrefetchBatch {
   // Optional. Runs on any thread, a few milliseconds after the first read(2) of a preloaded file.
   HiddenAccessCallback on_hidden_accesses;
   // The job's order is unknown, so that only a growing budget gets ahead of it.
+  // `on_hidden_accesses` also gets listings.
   bool is_unordered = false;
-  // No trace holds these steps, so `on_hidden_accesses` also gets listings and files that are only
+  // No trace holds these steps, so `on_hidden_accesses` also gets files that are only
   // opened, as for mmap. Where that is impossible, the target is kWorker.
   bool is_untraced = false;
 };

@@ -328,7 +328,7 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   if (is_stored) {
     cost.content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
     const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
-    const uint64_t proven_percent = is_unordered ? 100 : ChooseProvenPercent(*stream);
+    const uint64_t proven_percent = ChooseProvenPercent(*stream, is_unordered);
     proven_keys =
         ProveBlocks(slice, absent_blocks, 1 + absent_bytes * proven_percent / 100, cache_);
     // A warm cache holds the blocks that jobs use and lacks the others. So the content of a mostly

@@ -139,7 +139,7 @@ Slice TakeSlice(const PrefetchBatch& batch, BatchPosition& position, uint64_t ma
                                               std::min(remaining_bytes, max_bytes));
       if (!builder.slice.status.ok()) break;
     }
-    if (step.kind == PrefetchStep::Kind::kListing && batch.is_untraced)
+    if (step.kind == PrefetchStep::Kind::kListing && batch.is_unordered)
       builder.slice.watch_items.push_back({&step});
     builder.cost_bytes += kStepWorkBytes;
     builder.slice.steps = std::span(batch.steps).subspan(first_index, index + 1 - first_index);

@@ -11,6 +11,8 @@ using PieceState = PreloadSlot::PieceState;
 
 // In bytes of decompressed blocks.
 constexpr uint64_t kTaskBytes = 3 * kMiB / 2;
+// A job waits for these, so even a small slice is spread over several threads.
+constexpr uint64_t kUrgentTaskBytes = kTaskBytes / 4;
 
 PageTracker::Range GetTrackedRange(const PageRange& range) {
   return {range.file->node_key[0], range.begin_offset, range.end_offset};
@@ -49,7 +51,7 @@ void PageStorer::StorePieces(std::vector<PageRange> pieces, BlockBytesMap blocks
     for (; piece != pieces.end() && task->pieces.size() < PreloadSlot::kMaxPieceCount; ++piece) {
       const BlockRef block = piece->extents.back().extent.block.value_or(BlockRef());
       if (std::exchange(last_hash, block.hash) != block.hash) {
-        if (task_bytes >= kTaskBytes) break;
+        if (task_bytes >= (is_urgent ? kUrgentTaskBytes : kTaskBytes)) break;
         task_bytes += block.content_size;
       }
       task->pieces.push_back(std::move(*piece));

@@ -121,7 +121,7 @@ void Preloader::LookUpSteps(const PreloadRequest& request, std::span<const Prefe
       task.AddWatch(event_mask);
       task_watches.push_back(items);
     }
-    if (task.record_count() >= kLookupsPerTask || steps.empty()) {
+    if (task.record_count() >= kLookupsPerTask / (request.is_urgent ? 3 : 1) || steps.empty()) {
       SubmitLookups(std::exchange(task, LookupTaskEncoder(request.tree)), lookups,
                     std::exchange(task_watches, {}));
     }

@@ -41,6 +41,7 @@ void AddUntracedFiles(const TreeReader& reader, const ReadPattern& pattern, Dire
     if (step.kind == Kind::kRange) traced_names.insert(step.entry->name);
   }
   if (group.directory->name_count > kMaxNamesPerTracedFile * traced_names.size()) return;
+  group.steps.push_back({Kind::kListing, group.directory});
   const auto add_file = [&](const Entry& entry) {
     if (!pattern.IsReadWhole(entry) || traced_names.contains(entry.name)) return true;
     if (EntryPtr file = reader.LookUp(*group.entry, entry.name).value_or(nullptr))

@@ -11,7 +11,7 @@ struct ChunkOptions {
   ObjectRef root;
   ReleaseTracesPtr traces;
   bool has_content = false;  // Otherwise a read becomes a lookup.
-  // If set, a directory that the units mostly cover also gets its other files.
+  // If set, a directory that the units mostly cover also gets its listing and other files.
   std::shared_ptr<const ReadPattern> dense_pattern;
 };
 

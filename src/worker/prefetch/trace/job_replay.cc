@@ -211,10 +211,10 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
 
 void JobReplay::SubmitChunks(const Release& release, const PrefetchStreamPtr& stream,
                              std::vector<Chunk> chunks) const {
+  const bool is_unordered = release.replay.IsUnordered() && pattern_->is_dense;
   const ChunkOptions options{tree_.revision.root, release.traces, predicts_content_,
-                             release.replay.IsNewDenseJob() ? pattern_ : nullptr};
-  PrefetchBatch batch_template{.tree = tree_,
-                               .is_unordered = release.replay.IsUnordered() && pattern_->is_dense};
+                             is_unordered ? pattern_ : nullptr};
+  PrefetchBatch batch_template{.tree = tree_, .is_unordered = is_unordered};
   if (on_hidden_accesses_)
     batch_template.on_hidden_accesses =
         std::bind_front(on_hidden_accesses_, std::weak_ptr(release.traces));
