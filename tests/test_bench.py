@@ -79,7 +79,7 @@ def test_start_measures_every_state_and_cleans_up(tmp_path):
 def test_verify_accepts_a_generated_tree(tmp_path):
     output = run_checked(ROOT / "bench/run", "verify", "--job=synthetic", "--files=2000",
                          "--workers=3", "--wan-rtt-ms=5", "--work-directory", tmp_path, text=True)
-    assert output.count("ok: ") == 6
+    assert output.count("ok: ") == 7
 
 
 @needs_namespaces

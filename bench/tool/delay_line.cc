@@ -32,15 +32,21 @@ Clock::duration ToDuration(double seconds) {
   return std::chrono::duration_cast<Clock::duration>(Seconds(seconds));
 }
 
-// Returns the request line at the start of an IPv4 packet's TCP payload, or an empty string.
-std::string_view FindRequestLine(std::string_view packet) {
+// Returns the request line at the start of an IPv4 packet's TCP payload, and the value of any
+// Range header after a space. Otherwise returns an empty string.
+std::string DescribeRequest(std::string_view packet) {
   constexpr size_t kMinHeaderBytes = 20;
   if (packet.size() < 2 * kMinHeaderBytes || packet[0] != 0x45 || packet[9] != 6) return {};
   const size_t tcp_header_bytes = (static_cast<uint8_t>(packet[kMinHeaderBytes + 12]) >> 4) * 4UL;
   packet.remove_prefix(std::min(packet.size(), kMinHeaderBytes + tcp_header_bytes));
   if (!packet.starts_with("GET /") && !packet.starts_with("GET http://")) return {};
   const std::string_view line = packet.substr(0, packet.find("\r\n"));
-  return line.ends_with(" HTTP/1.1") ? line : std::string_view();
+  if (!line.ends_with(" HTTP/1.1")) return {};
+  constexpr std::string_view kRangeField = "\r\nRange: ";
+  const size_t range_offset = packet.find(kRangeField);
+  if (range_offset == std::string_view::npos) return std::string(line);
+  packet.remove_prefix(range_offset + kRangeField.size());
+  return fmt::format("{} {}", line, packet.substr(0, packet.find("\r\n")));
 }
 
 // One direction of the link.
@@ -94,8 +100,7 @@ class PacketQueue {
     }
     packets_.push_back({link_idle_time_ + ToDuration(round_trip_s / 2), std::string(bytes)});
     if (!options_.log_requests) return;
-    if (const std::string_view line = FindRequestLine(bytes.substr(kTunnelHeaderBytes));
-        !line.empty()) {
+    if (const std::string line = DescribeRequest(bytes.substr(kTunnelHeaderBytes)); !line.empty()) {
       fmt::print("{:.4f} {}\n", Seconds(now.time_since_epoch()).count(), line);
       std::fflush(stdout);
     }

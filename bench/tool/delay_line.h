@@ -14,7 +14,7 @@ struct DelayLineOptions {
   std::vector<std::string> addresses;
   double round_trip_ms = 100;
   double mbit_per_s = 1000;  // In each direction. Zero means no limit.
-  // Prints the time in seconds and the request line of each HTTP request that crosses the link.
+  // Prints the time in seconds, the request line and any range of each HTTP request on the link.
   bool log_requests = false;
 };
 

@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import os
+import re
 from pathlib import Path
 
 from .processes import Command, ProcessGroup, read_process_file, run_checked
@@ -71,16 +72,22 @@ class Network:
             "--mbit", str(link.mbit_per_s), "--log-requests", *options], "ready")
 
     def get_wan_requests(self) -> list[str]:
-        """Returns the request target of each HTTP request that has crossed the WAN."""
+        """Returns the request target of each HTTP request without a range that crossed the WAN."""
         lines = self._group.read_log("network-wan0").splitlines()
         return [fields[2] for fields in map(str.split, lines) if len(fields) == 4]
+
+    def get_wan_ranges(self) -> list[tuple[str, int]]:
+        """Returns the request target and the size of each range that was requested over the WAN."""
+        matches = re.findall(r"(\S+) HTTP/1.1 bytes=(\d+)-(\d+)",
+                             self._group.read_log("network-wan0"))
+        return [(target, int(last) - int(first) + 1) for target, first, last in matches]
 
     def get_counters(self) -> dict[str, float]:
         """Returns cumulative counts. Bytes are measured at the IP layer."""
         targets = self.get_wan_requests()
         objects = collections.Counter(target for target in targets
                                       if "/objects/" in target or "/data/" in target)
-        return {"wan_requests": len(targets),
+        return {"wan_requests": len(targets) + len(self.get_wan_ranges()),
                 "wan_object_requests": objects.total(),
                 "wan_distinct_objects": len(objects),
                 "wan_bytes": self.proxies.get_received_bytes("wan0"),

@@ -1,6 +1,7 @@
 """Checks that a mount equals its source, and that it fetches only what programs read."""
 
 import argparse
+import collections
 from pathlib import Path
 
 from . import deployment, jobs, workers, workspace
@@ -86,6 +87,15 @@ def check_storm(deployed: Deployment, system: Zenith, job: jobs.Job, tool: Path)
                  f"{len(outcomes)} cold mounts ran the {job.name} job together")
     report_check(0 < len(packs) == len(set(packs)),
                  f"{len(set(packs))} distinct packs crossed the WAN in {len(packs)} requests")
+    range_bytes: collections.Counter[str] = collections.Counter()
+    for target, size in deployed.site.network.get_wan_ranges():
+        if "/objects/" in target:
+            range_bytes[target] += size
+    origin_directory = system.repository / "origin"
+    report_check(all(4 * size <= (origin_directory / target.lstrip("/")).stat().st_size
+                     for target, size in range_bytes.items()),
+                 f"{range_bytes.total()} bytes, at most a quarter of any pack, crossed it earlier "
+                 "as ranges")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
