@@ -152,7 +152,7 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
   AppendSteps(traces, inferred_units, inferred_steps);
   if (is_file && (predicts_content_ || traced_lookup_count_ >= kMinTracedLookupCount)) {
     if (!std::exchange(release.is_started, true)) replay_count.Increment();
-    if (!IsLive(&release)) {
+    if (std::exchange(release.is_exhausted, false) || !IsLive(&release)) {
       active_releases_.remove(&release);
       active_releases_.insert(std::ranges::find(active_releases_, false, IsLive), &release);
     }
@@ -175,6 +175,9 @@ void JobReplay::Refill() {
   for (const Queue& queue : queues_) {
     for (Release* release : active_releases_) RefillQueue(queue, *release);
   }
+  // A job may receive hundreds of live traces.
+  active_releases_.remove_if(
+      [](const Release* release) { return IsLive(release) && release->is_exhausted; });
 }
 
 void JobReplay::RefillQueue(const Queue& queue, Release& release) {
@@ -191,6 +194,7 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
   while (*queue.queued_bytes < max_queued_bytes &&
          *queue.queued_bytes + reserved_bytes < queue.stream->GetAvailableBytes()) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
+    if (units.empty() && queue.kind == TraceReplay::Kind::kOrdered) release.is_exhausted = true;
     if (units.empty()) break;
     uint64_t cost_bytes = 0;
     for (const uint32_t unit : units)

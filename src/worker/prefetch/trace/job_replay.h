@@ -58,6 +58,7 @@ class JobReplay {
     ReleaseTracesPtr traces;
     TraceReplay replay;
     bool is_started = false;
+    bool is_exhausted = false;  // Its order has predicted nothing since its last observed file.
     bool are_catalogs_requested = false;  // For the site.
     bool are_catalogs_fetched = false;    // For this worker.
   };
