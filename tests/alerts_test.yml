@@ -44,6 +44,20 @@ tests:
             exp_annotations: {summary: "Worker a does not receive new revisions"}
   - interval: 1m
     input_series:
+      - {series: 'zenith_repository_revision{instance="origin1",repository="high"}', values: 50x30}
+      - {series: 'zenith_repository_revision{instance="origin2",repository="low"}', values: 2x30}
+      - {series: 'zenith_client_adopted_revision{instance="a",repository="high"}', values: 49x30}
+      - {series: 'zenith_client_adopted_revision{instance="b",repository="high"}', values: 50x30}
+      - {series: 'zenith_client_adopted_revision{instance="c",repository="low"}', values: 2x30}
+      - {series: 'zenith_client_adopted_revision{instance="released"}', values: 2x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithClientStale
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, repository: high}
+            exp_annotations: {summary: "Worker a does not receive new revisions"}
+  - interval: 1m
+    input_series:
       - {series: 'zenith_fetch_verification_failures_total{instance="a"}', values: 0x15 1x14}
       - {series: 'zenith_fetch_verification_failures_total{instance="b"}', values: 1x30}
     alert_rule_test:

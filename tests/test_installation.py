@@ -48,6 +48,22 @@ def test_unit_runs_installed_program_without_privileges(prefix, role):
     assert "\nUser=zenith\n" in unit
 
 
+@pytest.mark.parametrize("name", ["origin.service", "replica.service", "gc.service", "gc.timer"])
+def test_template_unit_differs_from_the_plain_one_only_in_its_instance(prefix, name):
+    units = prefix / "lib/systemd/system"
+    template = (units / f"zenith-{name.replace('.', '@.')}").read_text()
+    assert name == "gc.timer" or "--config /etc/zenith/%i/" in template
+    assert re.sub("( of |/|@)%i", "", template) == (units / f"zenith-{name}").read_text()
+
+
+def test_revision_metrics_name_their_repository(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": ""}, "app")
+    assert cluster.origin.get_metric('zenith_repository_revision{repository="test"}') == 1
+    mount = cluster.start_mount()
+    assert mount.get_metric('zenith_client_adopted_revision{repository="test"}') == 1
+
+
 @pytest.mark.parametrize("role", ["origin", "replica", "proxy", "mount", "gc"])
 def test_example_configuration_has_only_known_keys(role, tmp_path):
     path = tmp_path / "unknown.toml"

@@ -1,5 +1,5 @@
-# Alert rules for one repository, whose nodes are scraped by jobs with names that start with
-# "zenith". docs/monitoring.md says what to do about each. Its times are the sum of a rule's
+# Alert rules for any number of repositories, whose nodes are scraped by jobs with names that start
+# with "zenith". docs/monitoring.md says what to do about each. Its times are the sum of a rule's
 # threshold and its `for`.
 groups:
   - name: zenith
@@ -24,8 +24,13 @@ groups:
 
       - alert: ZenithClientStale
         # Compares with the past, so that frequent publishes do not keep the alert pending.
+        # Up to 0.4.0, nodes have no label `repository`. The second comparison covers them, and uses
+        # the lowest revision of any repository and scrape job.
         expr: >
-          zenith_client_adopted_revision < scalar(max(zenith_repository_revision offset 9m))
+          zenith_client_adopted_revision{repository!=""}
+          < on (repository) group_left max by (repository) (zenith_repository_revision offset 9m)
+          or zenith_client_adopted_revision
+          < scalar(min(max by (repository, job) (zenith_repository_revision offset 9m)))
           or time() - zenith_client_last_contact_timestamp_seconds > 840
         for: 1m
         labels: {severity: warning}

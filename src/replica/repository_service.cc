@@ -124,12 +124,13 @@ void RepositoryService::UpdateServingGauge() const {
 }
 
 void RepositoryService::NotifyHeadChanged() {
-  static Gauge& revision = GetGauge("zenith_repository_revision", "The stored revision.");
   static Gauge& publish_time = GetGauge("zenith_repository_publish_timestamp_seconds",
                                         "When the stored revision was published.");
   MutexLock lock(mutex_);
   if (const auto head = repository_.GetHead()) {
-    revision.Set(static_cast<double>(head->manifest.revision));
+    GetGauge("zenith_repository_revision", "The stored revision.",
+             {{"repository", head->manifest.repository_name}})
+        .Set(static_cast<double>(head->manifest.revision));
     publish_time.Set(static_cast<double>(head->manifest.publish_unix_seconds));
   }
   UpdateServingGauge();

@@ -255,8 +255,9 @@ void RevisionTracker::FollowPublishedReplicas(const VerifiedManifest& manifest) 
 }
 
 void RevisionTracker::Install(VerifiedManifest verified) {
-  static Gauge& revision = GetGauge("zenith_client_adopted_revision", "The adopted revision.");
-  revision.Set(static_cast<double>(verified.manifest.revision));
+  GetGauge("zenith_client_adopted_revision", "The adopted revision.",
+           {{"repository", verified.manifest.repository_name}})
+      .Set(static_cast<double>(verified.manifest.revision));
   const MutexLock lock(mutex_);
   if (options_.shared_record != nullptr) options_.shared_record->Save(verified);
   if (signers_ != nullptr)
