@@ -38,7 +38,7 @@ def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(clust
 
 def test_prefetch_stores_every_block_that_was_evicted_before(cluster):
     cluster.start_origin()
-    contents = {name: random.randbytes(size * MIB) for name, size in (("first", 20), ("second", 40))}
+    contents = {"first": random.randbytes(20 * MIB), "second": random.randbytes(40 * MIB)}
     for name, content in contents.items():
         cluster.publish({"file": content}, name)
     mount = cluster.start_mount("--cache-size=32M", "--timeout=5s")

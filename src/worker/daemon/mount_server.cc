@@ -133,10 +133,8 @@ std::vector<HeldFile> MountServer::ListHeldFiles() const {
 
 void MountServer::RenewUsedFiles() {
   renewer_.EndRound();
-  const StatusOr<FileDescriptor> root = OpenMount();
   const Status status =
-      root.ok() ? renewer_.BeginRound(*root, ListHeldFiles(), dispatcher_.file_holder_pid())
-                : root.status();
+      renewer_.BeginRound(OpenMount(), ListHeldFiles(), dispatcher_.file_holder_pid());
   if (!status.ok()) LogWarning("the disk cache may evict files that are in use: {}", status);
 }
 
@@ -144,7 +142,7 @@ void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The request was decided during the previous drop.
   const size_t inode_count = context_.table().GetNodeCount();
   reaper_.RecordDrop(context_.client().GetAdoptedRevision().number);
-  renewer_.EndRound();
+  const bool had_round = renewer_.EndRound();
   const std::vector<HeldFile> files = ListHeldFiles();
   const auto drop_inodes = [this] {
     const Status status = options_.drop_unused_inodes
@@ -158,6 +156,7 @@ void MountServer::DropExcessInodes() {
                 : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   inode_limit_.RecordDrop(context_.table().GetWeightedNodeCount(), GetMonotonicTime());
+  if (had_round) RenewUsedFiles();
 }
 
 void MountServer::ScheduleBackgroundWork() {

@@ -31,13 +31,13 @@ bool UsedFileRenewer::IsRoundDue() const {
          usage.written_bytes - round_start_bytes_ > usage.capacity_bytes / kRoundsPerTurnover;
 }
 
-void UsedFileRenewer::EndRound() {
+bool UsedFileRenewer::EndRound() {
+  if (!watcher_.is_valid()) return false;
   static Counter& renewed_bytes =
       GetCounter("zenith_mount_renewed_bytes_total",
                  "Blocks of used files that were copied to the newest part of the disk cache.");
   const uint64_t written_bytes = context_.client().GetDiskCacheUsage().written_bytes;
-  const uint64_t max_bytes =
-      kMaxRenewedBytesPerNewByte * (written_bytes - round_start_bytes_.exchange(written_bytes));
+  const uint64_t max_bytes = kMaxRenewedBytesPerNewByte * (written_bytes - round_start_bytes_);
   // A watch that has fired no longer exists. Unlike its event, that survives a full queue.
   std::erase_if(watches_, [&](const Watch& watch) {
     return inotify_rm_watch(watcher_.get(), watch.id) == 0;
@@ -48,13 +48,16 @@ void UsedFileRenewer::EndRound() {
     if (byte_count < max_bytes) byte_count += RenewFile(watch.key, max_bytes - byte_count);
   }
   renewed_bytes.Increment(static_cast<double>(byte_count));
+  return true;
 }
 
-Status UsedFileRenewer::BeginRound(const FileDescriptor& mount_root, std::vector<HeldFile> files,
-                                   std::atomic<pid_t>& holder_pid) {
+Status UsedFileRenewer::BeginRound(const StatusOr<FileDescriptor>& mount_root,
+                                   std::vector<HeldFile> files, std::atomic<pid_t>& holder_pid) {
   static Counter& watch_count =
       GetCounter("zenith_mount_renewal_watches_total",
                  "Watches whose file's next use renews its cached blocks.");
+  round_start_bytes_ = context_.client().GetDiskCacheUsage().written_bytes;
+  ZENITH_RETURN_IF_ERROR(mount_root.status());
   files.resize(std::min(files.size(), ReadWatchLimit() / 4));
   if (files.empty()) return OkStatus();
   watcher_ = FileDescriptor(inotify_init1(IN_CLOEXEC));
@@ -65,13 +68,13 @@ Status UsedFileRenewer::BeginRound(const FileDescriptor& mount_root, std::vector
   const absl::Cleanup unmap = [&] { munmap(memory, size); };
   int* const ids = static_cast<int*>(memory);
   const auto add_watches = [&] {
-    if (fchdir(mount_root.get()) != 0) return;
+    if (fchdir(mount_root->get()) != 0) return;
     for (size_t index = 0; index < files.size(); ++index) {
       ids[index] = inotify_add_watch(watcher_.get(), files[index].path.c_str(),
                                      IN_OPEN | IN_ACCESS | IN_ONESHOT | IN_DONT_FOLLOW);
     }
   };
-  ZENITH_RETURN_IF_ERROR(RunWithChildProcess({mount_root.get(), watcher_.get()}, holder_pid,
+  ZENITH_RETURN_IF_ERROR(RunWithChildProcess({mount_root->get(), watcher_.get()}, holder_pid,
                                              add_watches, [] { return OkStatus(); }));
   for (size_t index = 0; index < files.size(); ++index) {
     if (ids[index] > 0) watches_.push_back({files[index].key, ids[index]});

@@ -20,10 +20,11 @@ class UsedFileRenewer {
   // Thread-safe.
   bool IsRoundDue() const;
   // Renews the used files and removes all watches, each of which keeps an inode in the kernel.
-  void EndRound();
+  // Returns false if no round was running.
+  bool EndRound();
   // Watches `files` below `mount_root`, up to a quarter of the user's limit. Call EndRound first.
   // See RunWithFilesHeld for `holder_pid`.
-  Status BeginRound(const FileDescriptor& mount_root, std::vector<HeldFile> files,
+  Status BeginRound(const StatusOr<FileDescriptor>& mount_root, std::vector<HeldFile> files,
                     std::atomic<pid_t>& holder_pid);
 
  private:
