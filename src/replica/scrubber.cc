@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "replica/clean_stop.h"
 #include "replica/object_walker.h"
 #include "replica/tuning.h"
 
@@ -28,9 +29,15 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
   if (const Status status = repository_.objects().watcher().Start(); !status.ok()) {
     LogWarning("corruption by other processes will be found only by requests and scrubs: {}",
                status);
+    has_missed_changes_ = true;
   }
   repository_.SetStartupCheck(startup_check_done_.get_future(), startup_deadline_);
   thread_ = std::jthread([this] { Run(); });
+}
+
+Scrubber::~Scrubber() {
+  thread_.join();
+  if (!has_missed_changes_ && is_complete_set_checked_) RecordCleanStop(repository_);
 }
 
 void Scrubber::WaitForStartupCheck() const { repository_.WaitForStartupCheck(); }
@@ -127,7 +134,10 @@ void Scrubber::DetectCorruption() {
   const SweepBlocker sweep_blocker(&repository_.leases());
   const ObjectWatcher::Changes changes = repository_.objects().watcher().TakeChanges();
   for (const Hash& hash : changes.hashes) VerifyHeldObject(hash);
-  if (changes.is_incomplete) CheckRepository(/*verify_packs=*/false).IgnoreError();
+  if (changes.is_incomplete) {
+    has_missed_changes_ = true;
+    CheckRepository(/*verify_packs=*/false).IgnoreError();
+  }
   // Repair changed objects without checking that they are reachable, which would cost more. Run
   // repairs those that remain at `deadline`.
   const MonotonicTime deadline = GetMonotonicTime() + kScrubTickInterval;
@@ -198,6 +208,15 @@ bool Scrubber::RetryRepairs() {
 
 void Scrubber::RunStartupCheck() {
   LoadCorruptionMarks();
+  if (IsUnchangedSinceCleanStop(repository_, stop_token_) &&
+      repository_.objects().ListCorruptObjects().empty()) {
+    LogInfo("no object has changed since the last stop");
+    repairer_.FinishStartupCheck();
+    is_complete_set_checked_ = has_checked_head_ = true;
+    startup_check_done_.set_value();
+    // Only reading a catalog shows the decay of its medium.
+    return CheckRepository(/*verify_packs=*/false).IgnoreError();
+  }
   const auto first_head = repository_.GetHead();
   Mutex mutex;
   absl::flat_hash_set<Hash> checked_hashes;
@@ -219,6 +238,7 @@ void Scrubber::RunStartupCheck() {
   repairer_.FinishStartupCheck();
   has_checked_head_ = !is_checked || GetMonotonicTime() < startup_deadline_;
   startup_check_done_.set_value();
+  is_complete_set_checked_ = (is_checked || first_head == nullptr) && has_checked_head_;
   if (has_checked_head_) return;
 
   // A commit that has not waited for the check may rely on the forgotten catalogs.
@@ -227,6 +247,7 @@ void Scrubber::RunStartupCheck() {
     forget_unchecked_catalogs();
     CheckRepository(/*verify_packs=*/false).IgnoreError();
   }
+  is_complete_set_checked_ = !stop_token_.stop_requested();
   has_checked_head_ = true;
 }
 

@@ -28,11 +28,14 @@ class Scrubber {
  public:
   Scrubber(Repository* repository, ObjectRepairer* repairer, Duration scrub_interval,
            std::stop_token stop_token);
+  // Lets the next start skip its check, if it finds the directory unchanged.
+  ~Scrubber();
 
   // Waits for the check at start, but only a few seconds: on a large tree it takes far longer than
   // a restart may. Thread-safe.
   void WaitForStartupCheck() const;
-  // Whether every object that the manifest reaches has been checked since the start. Thread-safe.
+  // Whether every object that the manifest reaches has been checked since the start, or is
+  // unchanged since a clean stop. Thread-safe.
   bool HasCheckedHead() const { return has_checked_head_; }
 
   // Returns OK if `roots` reach no object that is known to be corrupt, or that another process has
@@ -75,6 +78,9 @@ class Scrubber {
   Mutex marks_mutex_;
   std::string saved_marks_ ABSL_GUARDED_BY(marks_mutex_);  // The content of marks_path_.
   PeriodicTask scrub_task_;
+  // The watcher has not reported some, so the complete set may list incomplete catalogs.
+  std::atomic<bool> has_missed_changes_ = false;
+  bool is_complete_set_checked_ = false;  // Only `thread_` uses it while it runs.
   std::promise<void> startup_check_done_;
   std::atomic<bool> has_checked_head_ = false;
   std::jthread thread_;
