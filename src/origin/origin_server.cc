@@ -9,7 +9,9 @@
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
 #include "replica/record_file.h"
+#include "replica/signed_message.h"
 #include "replica/status_signature.h"
+#include "replication/copy_request.h"
 
 namespace zenith {
 namespace {
@@ -71,9 +73,12 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
       *server->repository_, options.trace_lifetime,
       is_intact ? std::vector<std::string>() : options.replica_urls,
       [&replication = *server->replication_] { return replication.CheckReady().ok(); });
+  ZENITH_ASSIGN_OR_RETURN(server->http_client_, HttpClient::Create());
+  const CopyTargets copy_targets{options.replica_urls, server->http_client_.get(),
+                                 std::bind_front(&OriginServer::SignCopyRequest, server.get())};
   server->publish_service_ = std::make_unique<PublishService>(
       PublishService::Dependencies{*server->repository_, *server->index_, *server->committer_,
-                                   *server->replication_, *server->traces_});
+                                   *server->replication_, *server->traces_, copy_targets});
   ZENITH_RETURN_IF_ERROR(server->StartHttpServer(options));
   server->purge_list_thread_ = std::jthread([&self = *server](const std::stop_token& stop_token) {
     CommitDroppedPurgeList(
@@ -159,6 +164,12 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(http_server_,
                           HttpServer::Start(std::move(http_options), std::move(handler)));
   return OkStatus();
+}
+
+StatusOr<std::string> OriginServer::SignCopyRequest(std::string_view payload) {
+  ZENITH_ASSIGN_OR_RETURN(const PrivateKey key,
+                          signing_keys_.SelectKey(repository_->GetHead()->key_list));
+  return EncodeSignedMessage(kCopyMessageType, payload, key);
 }
 
 HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {

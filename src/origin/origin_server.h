@@ -54,6 +54,7 @@ class OriginServer {
   Status OpenRepository(FileSystem& file_system, const OriginOptions& options);
   Status StartReplication(const OriginOptions& options);
   Status StartHttpServer(const OriginOptions& options);
+  StatusOr<std::string> SignCopyRequest(std::string_view payload);
   HttpResponse HandlePublishRequest(const HttpRequest& request);
 
   // Each member uses those above it.
@@ -63,6 +64,7 @@ class OriginServer {
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Replication> replication_;
   std::unique_ptr<TraceLearner> traces_;
+  std::unique_ptr<HttpClient> http_client_;
   std::unique_ptr<PublishService> publish_service_;
   std::unique_ptr<HttpServer> http_server_;
   std::jthread purge_list_thread_;

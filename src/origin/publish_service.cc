@@ -21,8 +21,6 @@ constexpr std::chrono::milliseconds kMaxRequestWait{2'000};
 constexpr std::chrono::seconds kMaxIndexWait{10};
 constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
 
-// Uploads leave this much free, or 2% of a smaller disk, so that rm and gc can still commit.
-constexpr uint64_t kMaxReservedDiskBytes = 256 * kMiB;
 // The catalogs that a publish has verified are rarely needed again.
 constexpr uint64_t kIdleCatalogCacheBytes = 4 * kMiB;
 constexpr size_t kQueryHashesPerTask = 1024;
@@ -113,7 +111,8 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
       const std::shared_ptr<PublishSession> session,
       sessions_.AddSession(
           {"", request.signer, message.publish_id, message.dry_run, std::move(verifier),
-           head->manifest.purge_revision, head->manifest.revision},
+           head->manifest.purge_revision, head->manifest.revision,
+           std::make_unique<UploadCopier>(&dependencies_.copy_targets)},
           request.request.session_id, GetMonotonicTime()));
   return EncodeMessage(BeginReply{session->id, head->text});
 }
@@ -150,6 +149,9 @@ StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
   for (const ObjectRef& object : query.objects) {
     ZENITH_ASSIGN_OR_RETURN(const bool is_present, session.verifier->LeaseObject(object));
     reply.has_object.push_back(is_present);
+    // An interrupted publish may have uploaded it.
+    if (is_present && !session.dry_run && !dependencies_.repository.IsComplete(object))
+      session.copier->AddObject(object);
   }
   return EncodeMessage(reply);
 }
@@ -163,7 +165,7 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
   if (session.dry_run) return FailedPreconditionError("a dry run cannot upload objects");
   uint64_t total_bytes = 0;
   for (const UploadObject& object : objects) total_bytes += object.bytes.size();
-  ZENITH_RETURN_IF_ERROR(CheckFreeSpace(total_bytes));
+  ZENITH_RETURN_IF_ERROR(CheckSpaceForUpload(dependencies_.repository, total_bytes, "origin"));
   // The sweep of a purge that follows `head` waits until these objects are stored.
   const SweepBlocker sweep_blocker(&dependencies_.repository.leases(), SweepBlocker::Mode::kYield);
   const auto head = dependencies_.repository.GetHead();
@@ -175,22 +177,10 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
     }
     ZENITH_RETURN_IF_ERROR(session.verifier->StoreObject(
         object.ref, object.bytes, object.kind == UploadObject::Kind::kCatalog));
+    session.copier->AddObject(object.ref);
   }
   uploaded_bytes.Increment(static_cast<double>(total_bytes));
   return OkStatus();
-}
-
-Status PublishService::CheckFreeSpace(uint64_t upload_bytes) {
-  const Repository& repository = dependencies_.repository;
-  ZENITH_ASSIGN_OR_RETURN(const DiskSpace space,
-                          repository.file_system().GetDiskSpace(repository.directory()));
-  const uint64_t reserved_bytes = std::min(kMaxReservedDiskBytes, space.total_bytes / 50);
-  if (space.available_bytes >= upload_bytes + reserved_bytes) return OkStatus();
-  return ResourceExhaustedError(
-      "no space left on the origin's disk: an upload needs {}, and of the {} that are free, {} are "
-      "reserved for commits",
-      FormatByteSize(upload_bytes), FormatByteSize(space.available_bytes),
-      FormatByteSize(reserved_bytes));
 }
 
 StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
@@ -215,15 +205,17 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
         root_catalogs.push_back(operation.root_catalog);
       }
     }
-    ZENITH_ASSIGN_OR_RETURN(
-        const bool is_verified,
-        session.verifier->WaitUntilVerified(root_catalogs, GetMonotonicTime() + kMaxRequestWait));
-    if (!is_verified) return CommitReply{State::kPending};
+    const MonotonicTime deadline = GetMonotonicTime() + kMaxRequestWait;
+    ZENITH_ASSIGN_OR_RETURN(const bool is_verified,
+                            session.verifier->WaitUntilVerified(root_catalogs, deadline));
+    if (!is_verified || !session.copier->WaitUntilCopied(deadline))
+      return CommitReply{State::kPending};
     if (!session.dry_run) {
       MarkDecayedObjects(storage_.objects, dependencies_.repository.GetHead()->manifest,
                          commit.change_set);
     }
     ZENITH_ASSIGN_OR_RETURN(reply, dependencies_.committer.Commit(commit));
+    session.copier->Stop();
     if (!reply->already_applied) session.verifier->MarkTreesCommitted(root_catalogs);
   }
   if (reply->state == State::kCommitted &&

@@ -24,6 +24,7 @@ class PublishService {
     Committer& committer;
     Replication& replication;
     TraceLearner& traces;
+    CopyTargets copy_targets;
   };
 
   // Brings the deduplication index up to date in the background, once recovery has finished.
@@ -41,7 +42,6 @@ class PublishService {
   StatusOr<std::string> HandleQuery(PublishSession& session, std::string_view message);
   Status StoreObjects(PublishSession& session, const Principal& principal,
                       const std::vector<UploadObject>& objects);
-  Status CheckFreeSpace(uint64_t upload_bytes);
   StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
                                         const PublishRequest& request, uint64_t start_revision);
   // Starts `task`, a collection or a purge, unless `request` repeats the one that started the

@@ -13,6 +13,7 @@
 #include "format/publish_messages.h"
 #include "format/publish_request.h"
 #include "origin/tree_verifier.h"
+#include "origin/upload_copier.h"
 
 namespace zenith {
 
@@ -24,6 +25,7 @@ struct PublishSession {
   std::unique_ptr<TreeVerifier> verifier;
   uint64_t purge_revision = 0;  // Of the manifest at which the session began.
   uint64_t start_revision = 0;  // Likewise.
+  std::unique_ptr<UploadCopier> copier;
 };
 
 // A session id is random and lives in memory only, so a recorded request is worthless in any other

@@ -49,6 +49,18 @@ inline constexpr std::chrono::milliseconds kTimestampIssueInterval{1'000};
 // A crash of the origin delays the expiry of revisions by up to this long, besides the downtime.
 inline constexpr std::chrono::milliseconds kHeadAgeStoreInterval{60'000};
 
+// Copying uploads to the replicas. journal/upload-copies.md has the measurements.
+
+// A smaller publish delays the next one's confirmation by at most 0.2 s at 100 Mbit/s, and saves
+// the round trips.
+inline constexpr uint64_t kMinCopiedPublishBytes = 2 * kMiB;
+// The link is idle for a round trip after each batch.
+inline constexpr uint64_t kCopyBatchBytes = 256 * kMiB;
+// A replica answers within a second. How long a commit waits for replicas that do not.
+inline constexpr std::chrono::milliseconds kCopyRequestTimeout{5'000};
+inline constexpr Duration kFirstCopyRetryDelay = 250ms;
+inline constexpr Duration kMaxCopyRetryDelay = 30s;
+
 // Learning traces.
 
 // Bounds the delay between a commit and the inheritance of its traces.

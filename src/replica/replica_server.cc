@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "replica/copy_service.h"
 #include "replica/epoch_offer_message.h"
 #include "replica/garbage_collector.h"
 #include "replica/machine_driver.h"
@@ -19,6 +20,7 @@
 #include "replica/trace_mirror.h"
 #include "replica/tuning.h"
 #include "replica/upstream_follower.h"
+#include "replication/copy_request.h"
 #include "replication/replica_machine.h"
 
 namespace zenith {
@@ -46,6 +48,15 @@ Status ValidateStoredManifest(Repository& repository, const PublicKey& trusted_r
   if (!absl::IsUnauthenticated(status)) return OkStatus();  // A corrupt key list gets repaired.
   return AddContext(status, fmt::format("the manifest in {} does not match --trust",
                                         Quote(repository.directory())));
+}
+
+constexpr std::string_view kVoterHealthUrlPath = "/health/voter";
+
+HttpResponse BuildVoterHealthResponse(const NodeStatus& status) {
+  if (!status.error.empty()) return MakeTextResponse(503, status.error);
+  if (status.is_voter) return MakeTextResponse(200, "ok");
+  return MakeTextResponse(
+      503, "the replica is checking its directory, or no origin has admitted it since its start");
 }
 
 class ReplicaServerImpl final : public ReplicaServer {
@@ -131,6 +142,9 @@ class ReplicaServerImpl final : public ReplicaServer {
   void HandleRequest(HttpRequest request, HttpResponder responder) {
     if (traces_.TryHandleRequest(request, responder)) return;
     if (request.path == kCollectUrlPath) return collector_.HandleRequest(request, responder);
+    if (request.path == kCopyUrlPath) return copies_.HandleRequest(request, responder);
+    if (request.path == kVoterHealthUrlPath)
+      return responder.Send(BuildVoterHealthResponse(service_.GetStatus()));
     if (request.path != kEpochUrlPath || request.method != "POST") {
       return service_.HandleRequest(request, responder);
     }
@@ -393,6 +407,8 @@ class ReplicaServerImpl final : public ReplicaServer {
                               [this] { return CanCollectGarbage(); },
                               std::bind_front(&ReplicaServerImpl::CollectOnRequest, this),
                               stop_token_};
+  CopyService copies_{repository_.get(), [this] { return follower_.GetProgress().origin_url; },
+                      options_.parallel_request_count, stop_token_};
   TraceMirror traces_{*repository_, *http_, upstreams_, stop_token_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;

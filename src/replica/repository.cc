@@ -342,4 +342,18 @@ StatusOr<std::optional<Manifest>> Repository::ReadStoredManifest() const {
   return manifest.ok() ? std::optional(*std::move(manifest)) : std::nullopt;
 }
 
+Status CheckSpaceForUpload(const Repository& repository, uint64_t byte_count,
+                           std::string_view role) {
+  constexpr uint64_t kMaxReservedBytes = 256 * kMiB;
+  ZENITH_ASSIGN_OR_RETURN(const DiskSpace space,
+                          repository.file_system().GetDiskSpace(repository.directory()));
+  const uint64_t reserved_bytes = std::min(kMaxReservedBytes, space.total_bytes / 50);
+  if (space.available_bytes >= byte_count + reserved_bytes) return OkStatus();
+  return ResourceExhaustedError(
+      "no space left on the {}'s disk: an upload needs {}, and of the {} that are free, {} are "
+      "reserved for commits",
+      role, FormatByteSize(byte_count), FormatByteSize(space.available_bytes),
+      FormatByteSize(reserved_bytes));
+}
+
 }  // namespace zenith

@@ -127,4 +127,9 @@ class Repository {
   std::pair<std::shared_future<void>, MonotonicTime> startup_check_ ABSL_GUARDED_BY(head_mutex_);
 };
 
+// Fails unless `byte_count` of uploads leave enough space on the disk of `role` for rm and gc to
+// commit.
+Status CheckSpaceForUpload(const Repository& repository, uint64_t byte_count,
+                           std::string_view role);
+
 }  // namespace zenith

@@ -33,6 +33,12 @@ inline constexpr Duration kRevocationCheckInterval = 1s;
 // How soon a replica follows a change of the published replicas.
 inline constexpr Duration kUpstreamUpdateInterval = 250ms;
 
+// A copy of uploads has a fraction of a sync's parallel requests, because each that shares the link
+// delays the syncs of other publishes. journal/upload-copies.md has the measurements.
+inline constexpr int kSyncRequestsPerCopyRequest = 8;
+// Shows the origin that the replica is alive.
+inline constexpr Duration kMaxCopyRequestWait = 1s;
+
 // Timeouts of requests to other servers.
 
 // For connecting, and for the response after the wait of a long poll.

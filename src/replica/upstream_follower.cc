@@ -63,6 +63,7 @@ FollowerProgress UpstreamFollower::GetProgress() const {
   FollowerProgress progress;
   progress.has_tried_every_upstream = !upstreams_.empty();
   progress.has_reached_origin = has_reached_origin_;
+  progress.origin_url = origin_url_;
   progress.has_reached_copy = has_reached_copy_;
   const MonotonicTime now = GetMonotonicTime();
   for (const Upstream& upstream : upstreams_) {
@@ -113,6 +114,8 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
   upstream.status.revision = manifest.revision;
+  const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
+  if (is_origin) origin_url_ = upstream.status.url;
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
   lock.unlock();
   std::vector<std::string> urls = list_.ListUrls();
@@ -125,7 +128,6 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   lock.lock();
   upstream.lag_start_time.reset();
   reached_revision_ = std::max(reached_revision_, std::optional(manifest.revision));
-  const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
   (is_origin ? has_reached_origin_ : has_reached_copy_) = true;
   RecordSyncTime();
   return manifest.revision;

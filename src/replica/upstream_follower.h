@@ -30,6 +30,7 @@ struct FollowerProgress {
   // replica, or any server that does not prove its response fresh, such as a static one.
   bool has_reached_origin = false;
   bool has_reached_copy = false;
+  std::string origin_url;     // The upstream that has last answered as an origin, if any.
   bool is_disk_full = false;  // The last sync from some upstream failed for that reason.
   Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
   std::vector<PeerStatus> upstreams;
@@ -86,6 +87,7 @@ class UpstreamFollower {
   std::condition_variable_any poll_requested_;
   std::deque<Upstream> upstreams_ ABSL_GUARDED_BY(mutex_);
   std::optional<uint64_t> reached_revision_ ABSL_GUARDED_BY(mutex_);
+  std::string origin_url_ ABSL_GUARDED_BY(mutex_);
   bool has_reached_origin_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_reached_copy_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::jthread> threads_;
