@@ -20,3 +20,8 @@ set_target_properties(zenith-layout-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${
 add_executable(zenith-peer-bench peer_benchmark.cc)
 target_link_libraries(zenith-peer-bench PRIVATE zenith_fetch CLI11::CLI11)
 set_target_properties(zenith-peer-bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(zenith-storm-simulation storm_simulation.cc ../src/proxy/testing/simulated_site.cc
+               ../src/proxy/testing/simulated_worker.cc ../src/proxy/testing/simulated_job.cc)
+target_link_libraries(zenith-storm-simulation PRIVATE zenith_proxy CLI11::CLI11)
+set_target_properties(zenith-storm-simulation PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -4,7 +4,7 @@
 
 #include "fetch/peer_inventory.h"
 #include "fetch/peer_transfer.h"
-#include "http/peer_protocol.h"
+#include "http/claim_protocol.h"
 
 namespace zenith {
 namespace {
@@ -26,6 +26,20 @@ void CheckAnnouncement(std::string_view bytes) {
   ZENITH_CHECK(announcement->objects.size() <= kMaxAnnouncedObjects);
   const std::string encoded = EncodeAnnouncement(*announcement);
   ZENITH_CHECK(EncodeAnnouncement(DecodeAnnouncement(encoded).value()) == encoded);
+}
+
+void CheckClaim(std::string_view bytes) {
+  const auto claim = DecodeClaim(bytes);
+  if (!claim.ok()) return;
+  const std::string encoded = EncodeClaim(*claim);
+  ZENITH_CHECK(EncodeClaim(DecodeClaim(encoded).value()) == encoded);
+}
+
+void CheckAssignment(std::string_view bytes) {
+  const auto assignment = DecodeAssignment(bytes, /*block_count=*/2);
+  if (!assignment.ok()) return;
+  ZENITH_CHECK(assignment->grants.size() == 2 && assignment->peers.size() <= kMaxPeersPerResponse);
+  ZENITH_CHECK(assignment->max_claim_delay <= kMaxClaimDelay);
 }
 
 bool ContainsBlock(const InventoryUpdate& update, ObjectKey object, const BlockRange& block) {
@@ -75,6 +89,8 @@ void CheckBlockAssembly(std::string_view text, const std::vector<BlockRange>& bl
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   static const std::vector<zenith::BlockRange> blocks = zenith::MakeBlocks();
   zenith::CheckAnnouncement({data, size});
+  zenith::CheckClaim({data, size});
+  zenith::CheckAssignment({data, size});
   zenith::CheckInventory({data, size}, blocks);
   zenith::CheckBlockAssembly({data, size}, blocks);
   return 0;

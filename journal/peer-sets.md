@@ -1,5 +1,7 @@
 # Peer exchange for large jobs
 
+> [block-claims.md](block-claims.md) adds grants, long polls and racks, and replaces the upload budget.
+
 **Problem.** The [first design](peer-exchange.md) announced runs of blocks to a proxy and waited for the answer. It extrapolated to 62,000
 announcements per second at 5,000 workers with 3 GB each. Paused peers turned a read of 1.1 s into 12 s, the busiest worker uploaded 13
 times its downloads, and every fetch had an extra round trip even at an idle site. So it could not be on by default.

@@ -3,9 +3,9 @@
 import argparse
 import sys
 
-from . import (corpus, distributed, month, plot, proxy_load, publishing, push_fan_out, replica_sync,
-               report, results, roofline, scale, slow_site, start, start_packs, successor, suite,
-               verify, wan_miss, week)
+from . import (corpus, distributed, lockstep, month, plot, proxy_load, publishing, push_fan_out,
+               replica_sync, report, results, roofline, scale, slow_site, start, start_packs,
+               successor, suite, verify, wan_miss, week)
 from .processes import BenchmarkError
 from .storm import origin_role, proxy_role, summary, worker_role
 
@@ -13,6 +13,8 @@ COMMANDS = {
     "start": (start.add_arguments, start.run_command, "measure job start on this machine"),
     "successor": (successor.add_arguments, successor.run_command,
                   "measure the first job on a new release, after jobs on its predecessor"),
+    "lockstep": (lockstep.add_arguments, lockstep.run_command,
+                 "measure workers that start at once behind saturated proxies"),
     "week": (week.add_arguments, week.run_command,
              "measure learning over a simulated week of publishes, jobs, scans and false reports"),
     "suite": (suite.add_arguments, suite.run_command, "run the cases of docs/performance.md"),

@@ -58,8 +58,8 @@ class Worker:
         self._system = system
         self._group = group
         self._arguments = arguments
-        self._mount_command = system.build_mount_command(proxy_urls, self.mount_point,
-                                                         self.directory, arguments.cache_size_mb)
+        self.mount_command = system.build_mount_command(proxy_urls, self.mount_point,
+                                                        self.directory, arguments.cache_size_mb)
         self._is_mounted = False
         # The offset spreads concurrent benchmark runs over the cores.
         cores = sorted(os.sched_getaffinity(0))
@@ -71,7 +71,7 @@ class Worker:
     def mount(self) -> None:
         """Mounts, unless this worker already has."""
         if not self._is_mounted:
-            child = self._group.start_process(self.role, [*self._affinity, *self._mount_command])
+            child = self._group.start_process(self.role, [*self._affinity, *self.mount_command])
             if child.wait() != 0:
                 raise BenchmarkError(f"mount failed: {self._group.read_log(self.role)[-2000:]}")
             self._is_mounted = True

@@ -67,6 +67,10 @@ Option& AddClientOptions(Command& command, ClientOptions& options, bool needs_ca
                          "Write bulk downloads to the disk cache through the page cache");
   command.AddParsedOption("--peer-listen", "HOST:PORT", options.peers.listen_address, ParseHostPort,
                           "Exchange blocks with the site's other workers; :0 picks a port");
+  command
+      .AddOption("--rack", options.peers.rack,
+                 "Prefer peers with this rack name, instead of those with a similar address")
+      .SetValueName("NAME");
   command.AddByteSizeOption("--peer-upload-rate", options.peers.upload_bytes_per_second,
                             "Limit of the bytes per second sent to other workers");
   command.AddNegatedFlag("--no-prefetch", options.enable_speculation,

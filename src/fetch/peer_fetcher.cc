@@ -1,31 +1,33 @@
 #include "fetch/peer_fetcher.h"
 
-#include "fetch/peer_announcer.h"
-#include "fetch/peer_scheduler.h"
+#include "fetch/peer_client.h"
 #include "fetch/peer_server.h"
 
 namespace zenith {
 namespace {
 
+// To peers and trackers together: one for each request that the windows allow.
+constexpr int kMaxIdleConnections = 64;
+
 class PeerFetcher final : public Fetcher {
  public:
   PeerFetcher(std::unique_ptr<Fetcher> fallback, std::unique_ptr<HttpClient> http,
-              std::unique_ptr<PeerServer> server)
-      : server_(std::move(server)), http_(std::move(http)), fallback_(std::move(fallback)) {}
+              std::unique_ptr<PeerServer> server, std::string_view rack)
+      : server_(std::move(server)),
+        http_(std::move(http)),
+        fallback_(std::move(fallback)),
+        client_(http_, *fallback_, *server_, rack) {}
 
   ~PeerFetcher() override { PeerFetcher::Stop(); }
 
   std::shared_ptr<FetchCall> FetchObject(const ObjectRef& object, FetchPolicy policy,
                                          BytesCallback callback) override {
-    return StartFetch(object, {{0, object.size, object.hash}}, policy, std::move(callback));
+    return client_.StartFetch(object, {{0, object.size, object.hash}}, policy, std::move(callback));
   }
 
   std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                                          FetchPolicy policy, BytesCallback callback) override {
-    if (blocks.size() > kMaxHintsPerRequest) {
-      return fallback_->FetchBlocks(pack, std::move(blocks), policy, std::move(callback));
-    }
-    return StartFetch(pack, std::move(blocks), policy, std::move(callback));
+    return client_.StartFetch(pack, std::move(blocks), policy, std::move(callback));
   }
 
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override {
@@ -47,7 +49,7 @@ class PeerFetcher final : public Fetcher {
   void Stop() override {
     server_->Stop();
     http_->Stop();
-    scheduler_.CancelAll();
+    client_.CancelAll();
     fallback_->Stop();
   }
 
@@ -57,24 +59,10 @@ class PeerFetcher final : public Fetcher {
   FetchStatistics GetStatistics() const override { return fallback_->GetStatistics(); }
 
  private:
-  std::shared_ptr<FetchCall> StartFetch(const ObjectRef& object, std::vector<BlockRange> blocks,
-                                        FetchPolicy policy, BytesCallback callback) {
-    announcer_.BeginFetch(object.hash);
-    auto finish = [this, object, blocks, purge_revision = server_->GetPurgeRevision(),
-                   callback = std::move(callback)](const StatusOr<FetchedBytes>& result) {
-      announcer_.EndFetch();
-      if (result.ok()) server_->RecordDownload(object.hash, blocks, purge_revision);
-      callback(result);
-    };
-    return scheduler_.StartFetch(object, std::move(blocks), policy, std::move(finish));
-  }
-
   const std::unique_ptr<PeerServer> server_;
   const std::shared_ptr<HttpClient> http_;
   const std::unique_ptr<Fetcher> fallback_;
-  PeerScheduler scheduler_{http_, *fallback_};
-  PeerAnnouncer announcer_{*http_, fallback_->sources(), server_->port(),
-                           std::bind_front(&PeerSet::AddPeer, &scheduler_.peer_set())};
+  PeerClient client_;
 };
 
 }  // namespace
@@ -89,9 +77,11 @@ Status AddPeerExchange(std::unique_ptr<Fetcher>& fetcher, const PeerOptions& opt
   const auto refuse_redirect = [](const Url&) {
     return PermissionDeniedError("a peer must not redirect");
   };
-  ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create({.max_idle_connections = 256,
-                                                         .check_redirect = refuse_redirect}));
-  fetcher = std::make_unique<PeerFetcher>(std::move(fetcher), std::move(http), std::move(server));
+  ZENITH_ASSIGN_OR_RETURN(auto http,
+                          HttpClient::Create({.max_idle_connections = kMaxIdleConnections,
+                                              .check_redirect = refuse_redirect}));
+  fetcher = std::make_unique<PeerFetcher>(std::move(fetcher), std::move(http), std::move(server),
+                                          options.rack);
   return OkStatus();
 }
 

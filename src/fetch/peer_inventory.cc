@@ -5,43 +5,34 @@
 namespace zenith {
 namespace {
 
-constexpr std::chrono::seconds kMaxWriteDelay{2};
-constexpr uint64_t kDownloadsPerPublication = 256;
-
 uint64_t GetEndOffset(const ByteRange& range) { return range.offset + range.size; }
 
 }  // namespace
 
-void InventoryLog::RecordDownload(const Hash& object, std::span<const BlockRange> blocks) {
-  const MutexLock lock(mutex_);
-  unwritten_.push_back(
-      {{object.GetPrefix(), GetCoveredRange(blocks)}, blocks.back().hash, GetMonotonicTime()});
-  if (++download_count_ % kDownloadsPerPublication == 0) PublishCachedDownloads();
+void InventoryLog::RecordDownload(ObjectKey object, std::span<const BlockRange> blocks,
+                                  MonotonicTime now) {
+  for (const BlockRange& block : blocks) {
+    if (&block == blocks.data() || GetEndOffset(downloads_.back().entry.range) != block.offset)
+      downloads_.push_back({{object, {block.offset, 0}}, now});
+    downloads_.back().entry.range.size += block.size;
+  }
+  RemoveOldEntries(now);
 }
 
-InventoryUpdate InventoryLog::GetUpdate(uint64_t from_index) {
-  const MutexLock lock(mutex_);
-  PublishCachedDownloads();
-  InventoryUpdate update{.end_index = first_index_ + published_.size()};
+InventoryUpdate InventoryLog::GetUpdate(uint64_t from_index, MonotonicTime now) {
+  RemoveOldEntries(now);
+  InventoryUpdate update{.end_index = end_index()};
   if (from_index < first_index_ || from_index > update.end_index) from_index = first_index_;
   for (uint64_t index = from_index; index < update.end_index; ++index) {
-    update.entries.push_back(published_[index - first_index_].entry);
+    update.entries.push_back(downloads_[index - first_index_].entry);
   }
   return update;
 }
 
-void InventoryLog::PublishCachedDownloads() {
-  const MonotonicTime now = GetMonotonicTime();
-  for (const Download& download : std::exchange(unwritten_, {})) {
-    if (cache_.Contains(download.last_block)) {
-      published_.push_back(download);
-    } else if (now - download.time < kMaxWriteDelay) {
-      unwritten_.push_back(download);
-    }
-  }
-  while (published_.size() > kMaxInventoryEntries ||
-         (!published_.empty() && now - published_.front().time > kEntryLifetime)) {
-    published_.pop_front();
+void InventoryLog::RemoveOldEntries(MonotonicTime now) {
+  while (downloads_.size() > kMaxInventoryEntries ||
+         (!downloads_.empty() && now - downloads_.front().time > kEntryLifetime)) {
+    downloads_.pop_front();
     ++first_index_;
   }
 }

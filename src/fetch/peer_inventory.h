@@ -1,4 +1,4 @@
-// Which parts of which objects a worker has cached: its own log, and its copy of a peer's.
+// Which parts of which objects a worker has downloaded: its own log, and its copy of a peer's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -6,48 +6,39 @@
 #include <deque>
 #include <vector>
 
-#include "base/mutex.h"
 #include "fetch/fetcher.h"
 #include "http/peer_protocol.h"
-#include "store/disk_cache.h"
 
 namespace zenith {
 
-// The latest kMaxInventoryEntries downloads of the last minutes. Thread-safe.
+// The latest kMaxInventoryEntries downloads of the last minutes. No I/O; not thread-safe.
 class InventoryLog {
  public:
   static constexpr std::chrono::minutes kEntryLifetime{10};
 
-  explicit InventoryLog(const DiskCache& cache) : cache_(cache) {}
-
-  // The entry becomes visible once the caller has written `blocks` to the cache.
-  void RecordDownload(const Hash& object, std::span<const BlockRange> blocks);
+  // `blocks` are in ascending order.
+  void RecordDownload(ObjectKey object, std::span<const BlockRange> blocks, MonotonicTime now);
 
   // An index that this log has not reached is from before a restart, and counts as zero.
-  InventoryUpdate GetUpdate(uint64_t from_index);
+  InventoryUpdate GetUpdate(uint64_t from_index, MonotonicTime now);
+  uint64_t end_index() const { return first_index_ + downloads_.size(); }
 
  private:
   struct Download {
     InventoryEntry entry;
-    Hash last_block;
     MonotonicTime time;
   };
 
-  void PublishCachedDownloads() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void RemoveOldEntries(MonotonicTime now);
 
-  const DiskCache& cache_;
-  Mutex mutex_;
-  uint64_t download_count_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::vector<Download> unwritten_ ABSL_GUARDED_BY(mutex_);
-  std::deque<Download> published_ ABSL_GUARDED_BY(mutex_);
-  uint64_t first_index_ ABSL_GUARDED_BY(mutex_) = 0;  // Of `published_`.
+  std::deque<Download> downloads_;
+  uint64_t first_index_ = 0;
 };
 
 // What a peer claims to have. Starts afresh after twice kMaxInventoryEntries. Not thread-safe.
 class PeerInventory {
  public:
   void AddEntries(std::span<const InventoryEntry> entries);
-  void RemoveObject(ObjectKey object) { ranges_.erase(object); }
 
   // Returns the sum of the sizes of the `blocks` of `object` that the peer has.
   uint64_t CountHeldBytes(ObjectKey object, std::span<const BlockRange> blocks) const;

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "base/testing/status_matchers.h"
-#include "base/testing/temporary_directory.h"
 
 namespace zenith {
 namespace {
@@ -28,21 +27,19 @@ TEST(PeerInventoryTest, AgreesWithABitmapForRandomRanges) {
   }
 }
 
-TEST(InventoryLogTest, ListsEachCachedDownloadOnceAndWithinItsLimit) {
-  const TemporaryDirectory directory;
-  ASSERT_OK_AND_ASSIGN(const auto cache, DiskCache::Open({directory.GetPath("cache")}));
-  InventoryLog log(*cache);
+TEST(InventoryLogTest, ListsEachDownloadOnceAndWithinItsLimit) {
+  InventoryLog log;
+  const MonotonicTime now = MonotonicTime() + std::chrono::hours(1);
   const BlockRange block{kMaxObjectBytes - 5, 5, ComputeHash("block")};
-  log.RecordDownload(ComputeHash("pack"), {&block, 1});
-  EXPECT_EQ(log.GetUpdate(0).entries.size(), 0);
-  ASSERT_OK(cache->Put(block.hash, "block"));
-  EXPECT_EQ(log.GetUpdate(0).entries.size(), 1);
-  EXPECT_EQ(log.GetUpdate(1).entries.size(), 0);
-  EXPECT_EQ(log.GetUpdate(99).entries.size(), 1);
+  EXPECT_EQ(log.GetUpdate(0, now).entries.size(), 0);
+  log.RecordDownload(UINT64_MAX, {&block, 1}, now);
+  EXPECT_EQ(log.GetUpdate(0, now).entries.size(), 1);
+  EXPECT_EQ(log.GetUpdate(1, now).entries.size(), 0);
+  EXPECT_EQ(log.GetUpdate(99, now).entries.size(), 1);
 
   for (size_t count = 0; count < kMaxInventoryEntries; ++count)
-    log.RecordDownload(ComputeHash("pack"), {&block, 1});
-  const std::string bytes = EncodeInventoryUpdate(log.GetUpdate(0));
+    log.RecordDownload(UINT64_MAX, {&block, 1}, now);
+  const std::string bytes = EncodeInventoryUpdate(log.GetUpdate(0, now));
   EXPECT_LE(bytes.size(), kMaxInventoryBytes);
   ASSERT_OK_AND_ASSIGN(const InventoryUpdate update, DecodeInventoryUpdate(bytes));
   EXPECT_EQ(update.end_index, kMaxInventoryEntries + 1);
@@ -50,6 +47,16 @@ TEST(InventoryLogTest, ListsEachCachedDownloadOnceAndWithinItsLimit) {
   EXPECT_EQ(update.entries.back().range.offset, block.offset);
   EXPECT_THAT(DecodeInventoryUpdate(bytes.substr(0, 100)),
               HasError(StatusCode::kDataLoss, "malformed"));
+  EXPECT_EQ(log.GetUpdate(0, now + 2 * InventoryLog::kEntryLifetime).entries.size(), 0);
+}
+
+TEST(InventoryLogTest, ListsNoGapBetweenTheBlocksOfADownload) {
+  InventoryLog log;
+  log.RecordDownload(1, std::vector<BlockRange>{{0, 2}, {2, 3}, {9, 1}}, {});
+  const std::vector<InventoryEntry> entries = log.GetUpdate(0, {}).entries;
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].range.size, 5);
+  EXPECT_EQ(entries[1].range.offset, 9);
 }
 
 }  // namespace

@@ -14,8 +14,10 @@ struct PeerOptions {
   // site with proxies should; see journal/peer-sets.md.
   std::optional<HostPort> listen_address;
   uint64_t upload_bytes_per_second = kGiB;
-  // Bounds the responses that are copied from the cache, and a quarter of it the requests' bodies.
+  // Bounds the responses in progress. Fractions of it bound the requests' bodies, and the latest
+  // downloads, which are served from memory.
   uint64_t buffer_bytes = 32 * kMiB;
+  std::string rack;  // If it is empty, the tracker groups workers by their addresses.
 };
 
 }  // namespace zenith

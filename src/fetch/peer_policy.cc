@@ -1,7 +1,7 @@
 #include "fetch/peer_policy.h"
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 namespace zenith {
 
@@ -62,14 +62,16 @@ Duration SourceLoad::EstimateResponseTime(uint64_t size) const {
       seconds_per_byte_ * static_cast<double>(size + kRequestOverheadBytes)));
 }
 
-bool Peer::IsRefreshDue(bool is_urgent, MonotonicTime now) const {
+MonotonicTime Peer::GetRefreshTime(bool is_urgent) const {
   Duration interval = kRefreshInterval;
   if (!is_responsive) {
     interval = kFirstRecoveryInterval * (1 << std::max(suspension_count - 1, 0));
-  } else if (is_urgent && is_downloading && now - use_time < kPeerReplacementTime) {
+  } else if (is_urgent && supports_long_polls) {
+    interval = kLongPollInterval;
+  } else if (is_urgent && is_downloading && refresh_time - use_time < kPeerReplacementTime) {
     interval = kUrgentRefreshInterval;
   }
-  return now - refresh_time >= interval;
+  return refresh_time + interval;
 }
 
 void Peer::Suspend() {
@@ -80,21 +82,23 @@ void Peer::Suspend() {
 PeerPolicy::Choice PeerPolicy::ChooseSource(std::span<const PeerPointer> peers,
                                             const Query& query) const {
   Choice choice;
-  std::pair<uint64_t, double> best_score;
+  std::tuple<bool, uint64_t, double> best_score;
   for (const PeerPointer& peer : peers) {
     const uint64_t held_bytes =
         peer->is_responsive ? peer->inventory.CountHeldBytes(query.object, query.blocks) : 0;
-    if (held_bytes == 0) continue;
+    if (held_bytes == 0 || std::ranges::count(query.excluded_peers, peer) > 0) continue;
     choice.has_holder = true;
-    if (!query.is_urgent && !peer->load.HasRoom()) continue;
+    if (!query.is_urgent && (!peer->load.HasRoom() || (!peer->is_near && !query.allows_far_peers)))
+      continue;
     const double cost =
         peer->load.seconds_per_byte() * static_cast<double>(peer->load.request_count() + 1);
-    const std::pair score(held_bytes, -cost);
+    const std::tuple score(peer->is_near, held_bytes, -cost);
     if (score <= best_score) continue;
     choice.peer = peer;
     best_score = score;
   }
-  if (choice.has_holder && !AreProxiesFaster(choice.peer ? choice.peer->load : peer_load_)) {
+  if (choice.has_holder &&
+      !(query.allows_proxies && AreProxiesFaster(choice.peer ? choice.peer->load : peer_load_))) {
     choice.source = choice.peer ? Source::kPeer : Source::kQueue;
   }
   return choice;

@@ -53,35 +53,41 @@ class SourceLoad {
 };
 
 struct Peer {
-  // Returns true if its inventory is to be requested. `is_urgent`: a fetch has found no holder.
-  bool IsRefreshDue(bool is_urgent, MonotonicTime now) const;
+  // Returns when its inventory is to be requested. `is_urgent`: a fetch has found no holder.
+  MonotonicTime GetRefreshTime(bool is_urgent) const;
   // Call when it is late, refuses, or lacks a block that it has listed.
   void Suspend();
 
   std::string address;
+  bool is_near = false;
   PeerInventory inventory;
   SourceLoad load{fetch_tuning::kSinglePeerWindow};
+  bool has_answered = false;
   bool is_responsive = false;  // Only then is it asked for blocks.
   bool is_downloading = false;
-  int suspension_count = 0;    // Since its latest delivery of blocks.
-  MonotonicTime use_time;      // Of its introduction or its latest delivery.
-  MonotonicTime refresh_time;  // Of the end of the latest request for its inventory.
-
-  // These belong to PeerSet.
+  bool supports_long_polls = false;
+  int suspension_count = 0;        // Since its latest delivery of blocks.
+  MonotonicTime use_time;          // Of its introduction or its latest delivery.
+  MonotonicTime refresh_time;      // Of the end of the latest request for its inventory.
+  MonotonicTime measurement_time;  // Of the end of the latest one that was no long poll.
   uint64_t inventory_index = 0;
-  std::shared_ptr<HttpCall> refresh_call;
+  bool is_refreshing = false;
 };
 
 using PeerPointer = std::shared_ptr<Peer>;
 
-// A fetch goes to the fastest peer that has its blocks, and to the proxies if there is none or they
-// are much faster. So the proxies are kept for the blocks that no peer has.
+// A fetch goes to the fastest near peer that has its blocks, else to the fastest other, and to the
+// proxies if there is none or they are much faster. So the proxies are kept for the blocks that no
+// peer has.
 class PeerPolicy {
  public:
   struct Query {
     ObjectKey object = 0;
     std::span<const BlockRange> blocks;
     bool is_urgent = false;  // Ignores the windows, and so never gets kQueue.
+    bool allows_far_peers = true;
+    bool allows_proxies = true;  // For blocks that a peer has.
+    std::span<const PeerPointer> excluded_peers;
   };
   enum class Source { kPeer, kProxies, kQueue };
   struct Choice {

@@ -137,6 +137,13 @@ TEST_F(PeerPolicyTest, NoFetchWaitsForPeersThatAreMuchSlowerThanTheProxies) {
   EXPECT_EQ(ChooseSource().source, Source::kProxies);
 }
 
+TEST_F(PeerPolicyTest, ANearPeerIsPreferredToAFasterOne) {
+  AddHolder(1ms);
+  const PeerPointer near_peer = AddHolder(15ms);
+  near_peer->is_near = true;
+  EXPECT_EQ(ChooseSource().peer, near_peer);
+}
+
 TEST_F(PeerPolicyTest, ALatePeerIsNoHolder) {
   AddHolder(1ms)->is_responsive = false;
   EXPECT_EQ(ChooseSource().source, Source::kProxies);
@@ -162,15 +169,13 @@ TEST(PeerHedgeTest, DemandIsHedgedByTheLatencyOfTheLan) {
 
 TEST_F(PeerPolicyTest, ALatePeerIsPolledSoonAndOneThatKeepsRefusingRarely) {
   Peer peer{.is_responsive = true, .use_time = now_, .refresh_time = now_};
-  const auto get_interval = [&](bool is_urgent) {
-    Duration interval{0};
-    while (!peer.IsRefreshDue(is_urgent, now_ + interval)) interval += 1ms;
-    return interval;
-  };
+  const auto get_interval = [&](bool is_urgent) { return peer.GetRefreshTime(is_urgent) - now_; };
   EXPECT_EQ(get_interval(/*is_urgent=*/true), 1s);
   peer.is_downloading = true;
   EXPECT_EQ(get_interval(/*is_urgent=*/false), 1s);
   EXPECT_EQ(get_interval(/*is_urgent=*/true), 50ms);
+  peer.supports_long_polls = true;
+  EXPECT_EQ(get_interval(/*is_urgent=*/true), 4ms);
   peer.Suspend();
   EXPECT_EQ(get_interval(/*is_urgent=*/false), 30ms);
   peer.Suspend();

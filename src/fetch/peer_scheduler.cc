@@ -2,267 +2,226 @@
 
 #include <algorithm>
 
-#include "base/metrics.h"
-#include "fetch/pending_fetches.h"
-
 namespace zenith {
 namespace {
 
-constexpr size_t kMaxFetches = 2048;  // Further ones queue for the proxies.
+using namespace fetch_tuning;  // NOLINT(google-build-using-namespace)
 
-struct PeerMetrics {
-  static PeerMetrics& Get() {
-    static PeerMetrics metrics;
-    return metrics;
-  }
+bool IsRequestedFromProxies(const ScheduledFetch& fetch) {
+  return std::ranges::count(fetch.requests, nullptr, &BlockRequest::peer) > 0;
+}
 
-  Counter& requests =
-      GetCounter("zenith_peer_requests_total", "Requests for blocks sent to other workers.");
-  Counter& hedges = GetCounter("zenith_peer_hedges_total",
-                               "Late requests that were repeated at a peer or at the proxies.");
-  Counter& downloaded_bytes = GetCounter("zenith_peer_downloaded_bytes_total",
-                                         "Verified bytes of blocks received from other workers.");
-};
+int64_t CountMissingBytes(const ScheduledFetch& fetch) {
+  return static_cast<int64_t>(GetCoveredRange(fetch.missing_blocks).size);
+}
 
 }  // namespace
 
-struct PeerScheduler::Request {
-  PeerPointer peer;  // Null for the proxies.
-  std::vector<BlockRange> blocks;
-  SourceLoad::Ticket ticket;       // Of the proxies, or of all peers.
-  SourceLoad::Ticket peer_ticket;  // Of `peer`.
-  bool is_verifying = false;
-  std::weak_ptr<HttpCall> peer_call;
-  std::weak_ptr<FetchCall> proxy_call;
-};
-
-// May outlive its scheduler, which it uses only in tasks of the HTTP client.
-struct PeerScheduler::Fetch final : FetchCall, std::enable_shared_from_this<Fetch> {
-  Fetch(PeerScheduler& scheduler, BlockAssembly assembly, FetchPolicy policy,
-        Fetcher::BytesCallback callback)
-      : scheduler(scheduler),
-        http(scheduler.http_),
-        assembly(std::move(assembly)),
-        policy(policy),
-        callback(std::move(callback)) {}
-
-  void Promote(FetchPolicy new_policy) override {
-    PostIfPending([this, new_policy] {
-      policy.priority = std::min(policy.priority, new_policy.priority);
-      for (const RequestPointer& request : requests) {
-        if (const auto call = request->proxy_call.lock()) call->Promote(policy);
-      }
-      if (requests.empty()) scheduler.AssignFetches();
-    });
-  }
-
-  void Cancel() override {
-    PostIfPending([this] { Finish(CancelledError("the fetch was cancelled")); });
-  }
-
-  void PostIfPending(std::function<void()> task) {
-    const std::shared_ptr<HttpClient> client = http.lock();
-    if (client == nullptr) return;
-    client->Post([self = shared_from_this(), task = std::move(task)] {
-      if (self->callback) task();
-    });
-  }
-
-  void Finish(const StatusOr<FetchedBytes>& result) {
-    if (!callback) return;
-    --scheduler.fetch_count_;
-    for (const RequestPointer& request : std::exchange(requests, {})) {
-      if (const auto call = request->peer_call.lock()) call->Cancel();
-      if (const auto call = request->proxy_call.lock()) call->Cancel();
-    }
-    std::exchange(callback, nullptr)(result);
-  }
-
-  bool IsRequestedFromProxies() const {
-    return std::ranges::count(requests, nullptr, &Request::peer) > 0;
-  }
-
-  PeerPolicy::Query MakeQuery(bool is_urgent) const {
-    return {key, assembly.missing_blocks(), is_urgent};
-  }
-
-  PeerScheduler& scheduler;
-  const std::weak_ptr<HttpClient> http;
-  const MonotonicTime start_time = GetMonotonicTime();
-  BlockAssembly assembly;
-  const ObjectKey key = assembly.object().hash.GetPrefix();
-  FetchPolicy policy;
-  Fetcher::BytesCallback callback;       // Empty once it has run.
-  std::vector<RequestPointer> requests;  // In progress, the oldest first.
-};
-
-PeerScheduler::PeerScheduler(std::shared_ptr<HttpClient> http, Fetcher& proxies)
-    : http_(std::move(http)), proxies_(proxies) {
-  PeerMetrics::Get();
+void PeerScheduler::AddFetch(const ScheduledFetchPointer& fetch, MonotonicTime now) {
+  fetch->missing_blocks = fetch->blocks;
+  fetch->start_time = now;
+  fetches_.push_back(fetch);
 }
 
-std::shared_ptr<FetchCall> PeerScheduler::StartFetch(const ObjectRef& object,
-                                                     std::vector<BlockRange> blocks,
-                                                     FetchPolicy policy,
-                                                     Fetcher::BytesCallback callback) {
-  if (!peer_set_.IsUsable() || fetch_count_ >= kMaxFetches) {
-    return FetchObjectOrBlocks(proxies_, object, std::move(blocks), policy, std::move(callback));
+std::optional<MonotonicTime> PeerScheduler::Advance(MonotonicTime now) {
+  std::erase_if(fetches_, [](const ScheduledFetchPointer& fetch) { return fetch->is_finished; });
+  peer_set_.RemoveUnusedPeers(now);
+  Pass pass = BeginPass(now);
+  std::vector<ScheduledFetchPointer> fetching_fetches;
+  for (const ScheduledFetchPointer& fetch : fetches_) {
+    if (fetch->requests.empty() || IsLate(*fetch, now)) AssignFetch(fetch, pass);
+    if (!IsRequestedFromProxies(*fetch)) continue;
+    fetching_fetches.push_back(fetch);
+    pass.claim_window_bytes -= CountMissingBytes(*fetch);
   }
-  ++fetch_count_;
-  auto fetch = std::make_shared<Fetch>(*this, BlockAssembly(object, std::move(blocks)), policy,
-                                       std::move(callback));
-  const bool is_demand = policy.priority == FetchPriority::kDemand;
-  const auto add_fetch = [this, fetch, is_demand] {
-    fetches_.push_back(fetch);
-    is_demand ? AssignFetches() : assignment_timer_.RunAfter({});
-  };
-  if (!(is_demand ? http_->Dispatch(add_fetch) : http_->Post(add_fetch))) {
-    fetch->Finish(MakeFetcherStoppedError());
-  }
-  return fetch;
+  is_overdue_ = std::ranges::any_of(pass.waiting_fetches, [&](const ScheduledFetchPointer& fetch) {
+    return ClaimPolicy::IsOverdue(*fetch, now);
+  });
+  if (std::optional<Claim> claim = claims_.Update(pass.waiting_fetches, fetching_fetches,
+                                                  network_.AreProxiesMissing(now), now))
+    network_.SendClaim(*std::move(claim));
+  RefreshInventories(pass);
+  const bool has_peers = !peer_set_.peers().empty();
+  if (!fetches_.empty()) return now + (has_peers ? kMinDemandHedgeDelay : kDirectClaimInterval);
+  return has_peers ? std::optional(now + kPeerReplacementTime) : std::nullopt;
 }
 
-void PeerScheduler::CancelAll() {
-  verifier_.WaitUntilIdle();
-  for (const FetchPointer& fetch : std::exchange(fetches_, {})) {
-    fetch->Finish(MakeFetcherStoppedError());
-  }
-}
-
-// May run inside StartFetch, so it finishes no fetch.
-void PeerScheduler::AssignFetches() {
-  std::erase_if(fetches_, [](const FetchPointer& fetch) { return !fetch->callback; });
-  if (fetches_.empty()) return;
-  const MonotonicTime now = GetMonotonicTime();
+PeerScheduler::Pass PeerScheduler::BeginPass(MonotonicTime now) {
+  const bool are_proxies_missing = network_.AreProxiesMissing(now);
   // Queueing for the proxies' window is useful only if a peer may get the blocks meanwhile.
-  const bool are_peers_useful = now - peer_delivery_time_ < fetch_tuning::kDeliveryLifetime;
-  bool lacks_holder = false;
-  for (const FetchPointer& fetch : fetches_) {
-    if (!fetch->requests.empty()) {
-      HedgeIfLate(fetch, now);
-      continue;
-    }
-    const bool is_urgent = fetch->policy.priority == FetchPriority::kDemand ||
-                           now - fetch->start_time > fetch_tuning::kMaxPeerQueueTime;
-    if (!is_urgent && !policy_.peer_load().HasRoom()) continue;
-    const PeerPolicy::Choice choice =
-        policy_.ChooseSource(peer_set_.peers(), fetch->MakeQuery(is_urgent));
-    lacks_holder |= !choice.has_holder;
-    if (choice.source == PeerPolicy::Source::kPeer) {
-      RequestFromPeer(fetch, choice.peer);
-    } else if (choice.source == PeerPolicy::Source::kProxies &&
-               (is_urgent || !are_peers_useful || policy_.proxy_load().HasRoom())) {
-      RequestFromProxies(fetch);
-    }
-  }
-  peer_set_.RefreshInventories(lacks_holder);
-  hedge_timer_.RunAfter(fetch_tuning::kMinDemandHedgeDelay);
+  const bool are_peers_useful =
+      peer_delivery_time_ && now - *peer_delivery_time_ < kDeliveryLifetime;
+  const uint64_t claim_window_bytes =
+      are_proxies_missing ? kWanClaimWindowBytes
+                          : std::max(kMinClaimWindowBytes, policy_.proxy_load().GetWindowBytes());
+  return {
+      .now = now,
+      .needs_grants = claims_.NeedsGrants() && peer_set_.IsUsable(now),
+      .has_proxy_window = are_peers_useful || (claims_.HasDuplicates(now) && !are_proxies_missing),
+      .has_near_peer = peer_set_.HasNearPeer(),
+      .claim_window_bytes = static_cast<int64_t>(claim_window_bytes)};
 }
 
-void PeerScheduler::HedgeIfLate(const FetchPointer& fetch, MonotonicTime now) {
-  const Request& latest = *fetch->requests.back();
-  const Duration delay =
-      policy_.GetHedgeDelay(latest.ticket.size, fetch->policy.priority == FetchPriority::kDemand);
-  if (latest.is_verifying || now - latest.ticket.start_time < delay) return;
-  if (latest.peer != nullptr && latest.peer->is_responsive) latest.peer->Suspend();
+bool PeerScheduler::IsLate(const ScheduledFetch& fetch, MonotonicTime now) const {
+  const BlockRequest& latest = *fetch.requests.back();
+  return !latest.is_transferred && now - latest.ticket.start_time >=
+                                       policy_.GetHedgeDelay(latest.ticket.size, fetch.is_demand);
+}
+
+void PeerScheduler::AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass) {
+  const bool is_hedge = !fetch->requests.empty();
+  const bool is_urgent =
+      is_hedge || fetch->is_demand || pass.now - fetch->start_time > kMaxPeerQueueTime;
+  if (!is_urgent && !policy_.peer_load().HasRoom()) return;
+  if (is_hedge && !std::exchange(fetch->requests.back()->is_late, true)) {
+    if (const PeerPointer& peer = fetch->requests.back()->peer; peer && peer->is_responsive)
+      peer->Suspend();
+  }
   // Peers may fail together, so the proxies are the third source at the latest.
-  const PeerPointer peer =
-      fetch->requests.size() == 1
-          ? policy_.ChooseSource(peer_set_.peers(), fetch->MakeQuery(/*is_urgent=*/true)).peer
-          : nullptr;
-  if (peer != nullptr) {
-    RequestFromPeer(fetch, peer);
-  } else if (!fetch->IsRequestedFromProxies()) {
-    RequestFromProxies(fetch);
-  } else {
-    return;
-  }
-  PeerMetrics::Get().hedges.Increment();
+  const bool may_ask_peer = fetch->requests.size() < (pass.needs_grants ? kMaxRequestsPerFetch : 2);
+  const PeerPolicy::Choice choice =
+      may_ask_peer ? ChooseSource(*fetch, is_urgent, pass) : PeerPolicy::Choice();
+  pass.lacks_holder |= !choice.has_holder || (choice.peer == nullptr && pass.has_near_peer);
+  if (choice.peer != nullptr && (is_hedge || choice.source == PeerPolicy::Source::kPeer))
+    return RequestFromPeer(fetch, choice.peer, pass.now);
+  if (choice.source == PeerPolicy::Source::kQueue || IsRequestedFromProxies(*fetch)) return;
+  if (pass.needs_grants) return RequestWithGrant(fetch, pass);
+  if (is_urgent || !pass.has_proxy_window || policy_.proxy_load().HasRoom())
+    RequestFromProxies(fetch, fetch->missing_blocks, pass.now);
 }
 
-void PeerScheduler::RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer) {
-  const auto request = std::make_shared<Request>(Request{peer});
+PeerPolicy::Choice PeerScheduler::ChooseSource(ScheduledFetch& fetch, bool is_urgent,
+                                               const Pass& pass) {
+  if (fetch.lacks_holder) return {};
+  const PeerPolicy::Choice choice = policy_.ChooseSource(
+      peer_set_.peers(),
+      {.object = fetch.object,
+       .blocks = fetch.missing_blocks,
+       .is_urgent = is_urgent,
+       .allows_far_peers = !pass.has_near_peer || (fetch.far_time && pass.now >= *fetch.far_time),
+       .allows_proxies = !pass.needs_grants,
+       .excluded_peers = fetch.asked_peers});
+  fetch.lacks_holder = !choice.has_holder;
+  if (choice.has_holder && !fetch.far_time)
+    fetch.far_time = pass.now + kMaxFarDelay * static_cast<int>(random_() % 1000) / 1000;
+  return choice;
+}
+
+// Only the oldest fetches are claimed. All workers then compete for the same few blocks, which
+// keeps the proxies' queue short. A demand fetch is claimed wherever it is.
+void PeerScheduler::RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& pass) {
+  if (!fetch->is_demand && fetch->granted_blocks.empty() && pass.claim_window_bytes <= 0) return;
+  const std::vector<BlockRange> blocks = claims_.TakeGrantedBlocks(*fetch, pass.now);
+  if (!blocks.empty()) return RequestFromProxies(fetch, blocks, pass.now);
+  pass.claim_window_bytes -= CountMissingBytes(*fetch);
+  pass.waiting_fetches.push_back(fetch);
+}
+
+void PeerScheduler::RequestFromPeer(const ScheduledFetchPointer& fetch, const PeerPointer& peer,
+                                    MonotonicTime now) {
+  const auto request = std::make_shared<BlockRequest>(BlockRequest{peer});
   uint64_t size = 0;
-  for (const BlockRange& block : fetch->assembly.missing_blocks()) {
-    if (peer->inventory.CountHeldBytes(fetch->key, {&block, 1}) == 0) continue;
+  for (const BlockRange& block : fetch->missing_blocks) {
+    if (peer->inventory.CountHeldBytes(fetch->object, {&block, 1}) == 0) continue;
     request->blocks.push_back(block);
     size += block.size;
   }
   fetch->requests.push_back(request);
-  const MonotonicTime now = GetMonotonicTime();
+  fetch->asked_peers.push_back(peer);
   request->peer_ticket = peer->load.BeginRequest(size, now);
   request->ticket = policy_.peer_load().BeginRequest(size, now);
-  PeerMetrics::Get().requests.Increment();
-  request->peer_call =
-      http_->Start(MakeBlocksRequest(peer->address, request->blocks),
-                   std::bind_front(&PeerScheduler::HandlePeerResponse, this, fetch, request));
+  network_.RequestBlocks(fetch, request);
 }
 
-void PeerScheduler::HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
-                                       StatusOr<HttpClientResponse> response) {
-  const MonotonicTime now = GetMonotonicTime();
-  const bool is_delivered = peer_set_.RecordResponse(*request->peer, response);
-  request->peer->load.EndRequest(request->peer_ticket, is_delivered, now);
-  policy_.peer_load().EndRequest(request->ticket, is_delivered, now);
-  if (!is_delivered || !fetch->callback) return EndRequest(fetch, request);
-  request->is_verifying = true;
-  const auto blocks = ListIncludedBlocks(request->blocks, response->headers);
-  if (!blocks.ok()) return AcceptPeerBlocks(fetch, request, {}, blocks.status());
-  assignment_timer_.RunAfter({});
-  verifier_.Verify(
-      *std::move(response), ListBlockReferences(*blocks), /*is_thread_idle=*/false,
-      std::bind_front(&PeerScheduler::AcceptPeerBlocks, this, fetch, request, *blocks));
-}
-
-void PeerScheduler::AcceptPeerBlocks(const FetchPointer& fetch, const RequestPointer& request,
-                                     std::span<const BlockRange> blocks,
-                                     StatusOr<HttpClientResponse> response) {
-  Peer& peer = *request->peer;
-  if (!response.ok()) {
-    peer_set_.RecordFailure(peer, response.status());
-    return EndRequest(fetch, request);
-  }
-  if (blocks.size() == request->blocks.size()) {
-    peer.suspension_count = 0;
-  } else {
-    // It has evicted blocks, so the rest of its inventory is doubtful too.
-    peer.inventory.RemoveObject(fetch->key);
-    peer.Suspend();
-  }
-  if (!blocks.empty()) {
-    const SharedBytes bytes = response->TakeBody();
-    peer.use_time = peer_delivery_time_ = GetMonotonicTime();
-    PeerMetrics::Get().downloaded_bytes.Increment(static_cast<double>(bytes.view.size()));
-    if (fetch->callback) fetch->assembly.AddBlocks(blocks, bytes);
-  }
-  EndRequest(fetch, request);
-}
-
-void PeerScheduler::RequestFromProxies(const FetchPointer& fetch) {
-  const auto request = std::make_shared<Request>(Request{nullptr, fetch->assembly.GetMissingRun()});
-  request->ticket =
-      policy_.proxy_load().BeginRequest(GetCoveredRange(request->blocks).size, GetMonotonicTime());
+void PeerScheduler::RequestFromProxies(const ScheduledFetchPointer& fetch,
+                                       std::span<const BlockRange> blocks, MonotonicTime now) {
+  const auto request = std::make_shared<BlockRequest>(BlockRequest{nullptr, fetch->blocks});
+  std::erase_if(request->blocks, [&](const BlockRange& block) {
+    return block.offset < blocks.front().offset || block.offset > blocks.back().offset;
+  });
+  request->ticket = policy_.proxy_load().BeginRequest(GetCoveredRange(blocks).size, now);
   fetch->requests.push_back(request);
-  request->proxy_call = FetchObjectOrBlocks(
-      proxies_, fetch->assembly.object(), request->blocks, fetch->policy,
-      [=, this](const StatusOr<FetchedBytes>& result) {
-        http_->Dispatch([=, this] { HandleProxyResult(fetch, request, result); });
-      });
+  network_.RequestBlocks(fetch, request);
 }
 
-void PeerScheduler::HandleProxyResult(const FetchPointer& fetch, const RequestPointer& request,
-                                      const StatusOr<FetchedBytes>& result) {
-  policy_.proxy_load().EndRequest(request->ticket, result.ok(), GetMonotonicTime());
-  request->proxy_call.reset();
-  if (!result.ok() || result->is_whole_object) fetch->Finish(result);
-  if (fetch->callback) fetch->assembly.AddBlocks(request->blocks, result->bytes);
-  EndRequest(fetch, request);
+void PeerScheduler::EndTransfer(BlockRequest& request, bool is_delivered, MonotonicTime now) {
+  request.is_transferred = true;
+  request.is_delivered = is_delivered;
+  if (request.peer != nullptr) {
+    request.peer->load.EndRequest(request.peer_ticket, is_delivered, now);
+    return policy_.peer_load().EndRequest(request.ticket, is_delivered, now);
+  }
+  policy_.proxy_load().EndRequest(request.ticket, is_delivered, now);
+  if (is_delivered)
+    claims_.RecordProxyResponse(request.ticket.size, now - request.ticket.start_time);
 }
 
-void PeerScheduler::EndRequest(const FetchPointer& fetch, const RequestPointer& request) {
-  std::erase(fetch->requests, request);
-  if (fetch->assembly.missing_blocks().empty()) fetch->Finish(fetch->assembly.GetResult());
-  assignment_timer_.RunAfter({});
+void PeerScheduler::EndRequest(ScheduledFetch& fetch, const BlockRequestPointer& request,
+                               std::span<const BlockRange> blocks, MonotonicTime now) {
+  std::erase(fetch.requests, request);
+  std::erase_if(fetch.missing_blocks, [&](const BlockRange& block) {
+    return std::ranges::binary_search(blocks, block.offset, {}, &BlockRange::offset);
+  });
+  if (const PeerPointer& peer = request->peer; peer != nullptr) {
+    const bool is_complete = blocks.size() == request->blocks.size();
+    if (is_complete || !request->is_delivered) {
+      std::erase(fetch.asked_peers, peer);
+      fetch.lacks_holder = false;
+    }
+    if (is_complete) peer->suspension_count = 0;
+    // It has evicted the blocks, or other workers get their blocks from it sooner.
+    if (!is_complete && !fetch.is_finished && peer->is_responsive) peer->Suspend();
+    if (!blocks.empty()) {
+      peer_delivery_time_ = peer->use_time = now;
+      claims_.RecordPeerDelivery();
+    }
+  }
+  fetch.is_finished |= fetch.missing_blocks.empty();
+}
+
+void PeerScheduler::AddPeers(std::span<const Introduction> peers, MonotonicTime now) {
+  for (const Introduction& peer : peers) peer_set_.AddPeer(peer, is_overdue_, now);
+}
+
+void PeerScheduler::HandleAssignment(const Assignment* assignment, MonotonicTime now) {
+  claims_.HandleAssignment(assignment, now);
+  if (assignment != nullptr) AddPeers(assignment->peers, now);
+}
+
+void PeerScheduler::RefreshInventories(const Pass& pass) {
+  for (const PeerPointer& peer : peer_set_.peers()) {
+    if (peer->is_refreshing || (peer->has_answered && fetches_.empty()) ||
+        pass.now < peer->GetRefreshTime(pass.lacks_holder)) {
+      continue;
+    }
+    peer->is_refreshing = true;
+    // Only other requests measure a peer that was once slower than the proxies again.
+    const bool is_long_poll =
+        peer->is_responsive && pass.now - peer->measurement_time < kRefreshInterval;
+    network_.RequestInventory(peer, is_long_poll);
+  }
+}
+
+void PeerScheduler::HandleInventory(Peer& peer, const InventoryResponse* response,
+                                    MonotonicTime now) {
+  peer.is_refreshing = false;
+  peer.refresh_time = now;
+  if (response == nullptr) return peer.Suspend();
+  const std::vector<InventoryEntry>& entries = response->update.entries;
+  for (const ScheduledFetchPointer& fetch : fetches_) {
+    if (!fetch->lacks_holder) continue;
+    fetch->lacks_holder = peer.is_responsive &&
+                          std::ranges::count(entries, fetch->object, &InventoryEntry::object) == 0;
+  }
+  peer_set_.RecordAnswer();
+  peer.inventory.AddEntries(entries);
+  peer.inventory_index = response->update.end_index;
+  peer.has_answered = peer.is_responsive = true;
+  peer.is_downloading = response->is_downloading;
+  peer.supports_long_polls = response->supports_long_polls;
+  if (!response->response_time) return;
+  peer.measurement_time = now;
+  peer.load.RecordResponseTime(entries.size() * sizeof(InventoryEntry), *response->response_time);
 }
 
 }  // namespace zenith

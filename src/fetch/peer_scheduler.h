@@ -1,60 +1,82 @@
-// Assigns fetches to peers and to the proxies. journal/peer-sets.md has the measurements.
+// Assigns fetches to peers and to the proxies. journal/peer-sets.md and journal/block-claims.md
+// have the measurements.
 #pragma once
 
-#include <list>
+#include <random>
 
+#include "fetch/claim_policy.h"
 #include "fetch/peer_set.h"
-#include "fetch/peer_transfer.h"
-#include "fetch/response_verifier.h"
 
 namespace zenith {
 
-// Carries out the decisions of PeerPolicy. A late request is hedged at another source. Speculative
-// fetches queue behind a window per source, and are assigned only when they leave the queue.
+// Speculative fetches queue behind a window per source, and are assigned only when they leave the
+// queue. A late request is hedged at another source. While the proxies are saturated, a block that
+// no peer has goes to them only with the tracker's grant.
 //
-// Runs on the thread of `http`, except where noted.
+// It has no I/O, clock or thread of its own, so the simulation of a storm runs it unchanged. Only
+// Advance uses `network`; call it after the other methods. Not thread-safe.
 class PeerScheduler {
  public:
-  PeerScheduler(std::shared_ptr<HttpClient> http, Fetcher& proxies);
+  struct InventoryResponse {
+    InventoryUpdate update;
+    bool is_downloading = false;
+    bool supports_long_polls = false;
+    std::optional<Duration> response_time;  // Unknown for a long poll.
+  };
 
-  PeerSet& peer_set() { return peer_set_; }
+  PeerScheduler(PeerNetwork* network, uint32_t seed) : network_(*network), random_(seed) {}
 
-  // As Fetcher::FetchBlocks. Without usable peers it only calls `proxies`. Thread-safe.
-  std::shared_ptr<FetchCall> StartFetch(const ObjectRef& object, std::vector<BlockRange> blocks,
-                                        FetchPolicy policy, Fetcher::BytesCallback callback);
+  void AddFetch(const ScheduledFetchPointer& fetch, MonotonicTime now);
+  // Starts the requests that are due. Returns when to call it again if nothing else happens.
+  std::optional<MonotonicTime> Advance(MonotonicTime now);
 
-  // Fails every fetch with kCancelled. Call it after `http` has stopped, from any thread.
-  void CancelAll();
+  // A request that is not `is_delivered` has failed, or was refused or cancelled.
+  void EndTransfer(BlockRequest& request, bool is_delivered, MonotonicTime now);
+  // `blocks` are those that have arrived intact.
+  void EndRequest(ScheduledFetch& fetch, const BlockRequestPointer& request,
+                  std::span<const BlockRange> blocks, MonotonicTime now);
+
+  void AddPeers(std::span<const Introduction> peers, MonotonicTime now);
+  // `response` is null if the peer has refused or failed.
+  void HandleInventory(Peer& peer, const InventoryResponse* response, MonotonicTime now);
+  void RecordFailure(const Peer& peer, MonotonicTime now) { peer_set_.RecordFailure(peer, now); }
+  // See ClaimPolicy::HandleAssignment.
+  void HandleAssignment(const Assignment* assignment, MonotonicTime now);
+
+  const std::vector<ScheduledFetchPointer>& fetches() const { return fetches_; }
 
  private:
-  struct Fetch;
-  struct Request;
-  using FetchPointer = std::shared_ptr<Fetch>;
-  using RequestPointer = std::shared_ptr<Request>;
+  // The state of one call of Advance.
+  struct Pass {
+    MonotonicTime now;
+    bool needs_grants = false;
+    bool has_proxy_window = false;
+    bool has_near_peer = false;
+    int64_t claim_window_bytes = 0;  // What is left of it.
+    bool lacks_holder = false;
+    std::vector<ScheduledFetchPointer> waiting_fetches;
+  };
 
-  void AssignFetches();
-  void HedgeIfLate(const FetchPointer& fetch, MonotonicTime now);
+  Pass BeginPass(MonotonicTime now);
+  void AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass);
+  bool IsLate(const ScheduledFetch& fetch, MonotonicTime now) const;
+  PeerPolicy::Choice ChooseSource(ScheduledFetch& fetch, bool is_urgent, const Pass& pass);
+  void RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& pass);
+  void RequestFromPeer(const ScheduledFetchPointer& fetch, const PeerPointer& peer,
+                       MonotonicTime now);
+  // Requests the run from the first of `blocks` to the last.
+  void RequestFromProxies(const ScheduledFetchPointer& fetch, std::span<const BlockRange> blocks,
+                          MonotonicTime now);
+  void RefreshInventories(const Pass& pass);
 
-  void RequestFromPeer(const FetchPointer& fetch, const PeerPointer& peer);
-  void HandlePeerResponse(const FetchPointer& fetch, const RequestPointer& request,
-                          StatusOr<HttpClientResponse> response);
-  void AcceptPeerBlocks(const FetchPointer& fetch, const RequestPointer& request,
-                        std::span<const BlockRange> blocks, StatusOr<HttpClientResponse> response);
-  void RequestFromProxies(const FetchPointer& fetch);
-  void HandleProxyResult(const FetchPointer& fetch, const RequestPointer& request,
-                         const StatusOr<FetchedBytes>& result);
-  void EndRequest(const FetchPointer& fetch, const RequestPointer& request);
-
-  const std::shared_ptr<HttpClient> http_;
-  Fetcher& proxies_;
-  LoopTimer assignment_timer_{*http_, [this] { AssignFetches(); }};
-  LoopTimer hedge_timer_{*http_, [this] { AssignFetches(); }};
-  PeerSet peer_set_{*http_, [this] { assignment_timer_.RunAfter({}); }};
-  std::atomic<size_t> fetch_count_ = 0;
-  std::list<FetchPointer> fetches_;  // The oldest first.
+  PeerNetwork& network_;
+  std::minstd_rand random_;
+  std::vector<ScheduledFetchPointer> fetches_;  // The oldest first.
+  PeerSet peer_set_;
   PeerPolicy policy_;
-  MonotonicTime peer_delivery_time_;
-  ResponseVerifier verifier_{*http_, 4};
+  ClaimPolicy claims_;
+  std::optional<MonotonicTime> peer_delivery_time_;
+  bool is_overdue_ = false;  // In the last pass, a fetch was.
 };
 
 }  // namespace zenith

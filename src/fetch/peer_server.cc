@@ -5,12 +5,15 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "fetch/tuning.h"
 
 namespace zenith {
 namespace {
 
 constexpr double kBurstSeconds = 0.25;
 constexpr std::chrono::milliseconds kMinIdleTime{500};
+// Further long polls are answered at once.
+constexpr size_t kMaxInventoryWaiters = 256;
 
 HttpResponse MakeLimitResponse() {
   return MakeTextResponse(kUploadLimitStatus, "the upload limit is reached");
@@ -45,7 +48,8 @@ PeerServer::PeerServer(const PeerOptions& options, DiskCache* cache,
       get_purge_revision_(std::move(get_purge_revision)),
       may_be_purged_(std::move(may_be_purged)),
       max_buffered_bytes_(options.buffer_bytes),
-      upload_bytes_per_second_(static_cast<double>(options.upload_bytes_per_second)) {}
+      upload_bytes_per_second_(static_cast<double>(options.upload_bytes_per_second)),
+      recent_blocks_(options.buffer_bytes * 3 / 4) {}
 
 PeerServer::~PeerServer() { Stop(); }
 
@@ -55,21 +59,25 @@ void PeerServer::Stop() {
 }
 
 void PeerServer::RecordDownload(const Hash& object, std::span<const BlockRange> blocks,
-                                uint64_t purge_revision) {
-  inventory_.RecordDownload(object, blocks);
-  const MutexLock lock(mutex_);
-  budget_bytes_ += kMaxUploadRatio * GetCoveredRange(blocks).size;
-  is_budget_exhausted_ = false;
+                                const SharedBytes& bytes, uint64_t purge_revision) {
+  MutexLock lock(mutex_);
   download_time_ = GetMonotonicTime();
+  inventory_.RecordDownload(object.GetPrefix(), blocks, download_time_);
+  recent_blocks_.AddBlocks(blocks, bytes);
   for (const BlockRange& block : blocks)
     offers_.InsertOrAssign(block.hash.GetPrefix(), {object, purge_revision, download_time_});
+  const std::vector<InventoryWaiter> waiters = std::exchange(inventory_waiters_, {});
+  lock.unlock();
+  for (const auto& [id, from_index, responder] : waiters)
+    responder.Send(ServeInventory(from_index));
 }
 
-bool PeerServer::IsOffered(const Hash& block) {
+bool PeerServer::TakeUpload(const Hash& block) {
   const uint64_t purge_revision = GetPurgeRevision();
   MutexLock lock(mutex_);
-  const Offer* found = offers_.Find(block.GetPrefix());
-  if (found == nullptr) return false;
+  Offer* found = offers_.Find(block.GetPrefix());
+  if (found == nullptr || found->upload_count == fetch_tuning::kMaxUploadsPerBlock) return false;
+  ++found->upload_count;
   const Offer offer = *found;
   lock.unlock();
   return offer.purge_revision == purge_revision &&
@@ -78,37 +86,44 @@ bool PeerServer::IsOffered(const Hash& block) {
 }
 
 void PeerServer::HandleRequest(const HttpRequest& request, const HttpResponder& responder) {
-  if (request.method == "GET" && request.path == kInventoryUrlPath) {
-    return responder.Send(ServeInventory(request));
-  }
-  if (request.method != "POST" || request.path != kPeerBlocksUrlPath) {
-    return responder.Send(
-        MakeTextResponse(404, "a worker serves only GET /inventory and POST /blocks"));
-  }
-  StatusOr<std::vector<ObjectRef>> blocks = DecodePrefetchHints(request.body);
-  if (!blocks.ok()) return responder.Send(MakeErrorResponse(blocks.status()));
-  uint64_t total_size = 0;
-  for (const ObjectRef& block : *blocks) total_size += std::min(block.size, kMaxObjectBytes + 1);
-  if (total_size > kMaxObjectBytes) {
-    return responder.Send(
-        MakeTextResponse(413, fmt::format("the blocks exceed {} bytes", kMaxObjectBytes)));
-  }
-  if (!reader_.TrySubmit([this, blocks = *std::move(blocks), total_size, responder] {
-        responder.Send(ServeBlocks(blocks, total_size));
-      })) {
-    responder.Send(MakeLimitResponse());
-  }
+  if (request.method == "GET" && request.path == kInventoryUrlPath)
+    return HandleInventoryRequest(request, responder);
+  if (request.method == "POST" && request.path == kPeerBlocksUrlPath)
+    return HandleBlocksRequest(request, responder);
+  responder.Send(MakeTextResponse(404, "a worker serves only GET /inventory and POST /blocks"));
 }
 
-HttpResponse PeerServer::ServeInventory(const HttpRequest& request) {
+void PeerServer::HandleInventoryRequest(const HttpRequest& request,
+                                        const HttpResponder& responder) {
   uint64_t from_index = 0;
   if (!absl::SimpleAtoi(std::string(request.GetQueryParameter("from").value_or("0")),
                         &from_index)) {
-    return MakeTextResponse(400, "the parameter \"from\" must be a number");
+    return responder.Send(MakeTextResponse(400, "the parameter \"from\" must be a number"));
   }
-  if (!ReserveUpload(0)) return MakeLimitResponse();
-  return MakeResponse(
-      HttpBody::FromString(EncodeInventoryUpdate(inventory_.GetUpdate(from_index))));
+  if (!ReserveUpload(0)) return responder.Send(MakeLimitResponse());
+  MutexLock lock(mutex_);
+  const bool should_wait = request.GetQueryParameter("wait") == "1" &&
+                           from_index == inventory_.end_index() &&
+                           inventory_waiters_.size() < kMaxInventoryWaiters;
+  const uint64_t id = ++last_waiter_id_;
+  if (should_wait) inventory_waiters_.push_back({id, from_index, responder});
+  lock.unlock();
+  if (!should_wait) return responder.Send(ServeInventory(from_index));
+  responder.CallAfter(kMaxInventoryWaitTime, [this, id, from_index, responder] {
+    MutexLock waiter_lock(mutex_);
+    std::erase_if(inventory_waiters_, [&](const InventoryWaiter& other) { return other.id == id; });
+    waiter_lock.unlock();
+    responder.Send(ServeInventory(from_index));
+  });
+}
+
+HttpResponse PeerServer::ServeInventory(uint64_t from_index) {
+  MutexLock lock(mutex_);
+  const InventoryUpdate update = inventory_.GetUpdate(from_index, GetMonotonicTime());
+  lock.unlock();
+  HttpResponse response = MakeResponse(HttpBody::FromString(EncodeInventoryUpdate(update)));
+  response.headers.Add(kLongPollHeader, "1");
+  return response;
 }
 
 bool PeerServer::ReserveUpload(uint64_t size) {
@@ -117,46 +132,73 @@ bool PeerServer::ReserveUpload(uint64_t size) {
   const double elapsed_seconds = ToSeconds(now - std::exchange(allowance_time_, now));
   allowance_bytes_ = std::min(allowance_bytes_ + elapsed_seconds * upload_bytes_per_second_,
                               kBurstSeconds * upload_bytes_per_second_);
-  if (size > 0) is_budget_exhausted_ = size > budget_bytes_;
-  if (allowance_bytes_ <= 0 || is_budget_exhausted_) return false;
+  if (allowance_bytes_ <= 0) return false;
   allowance_bytes_ -= static_cast<double>(size);
-  budget_bytes_ -= size;
   return true;
 }
 
-HttpResponse PeerServer::ServeBlocks(std::span<const ObjectRef> blocks, uint64_t total_size) {
+void PeerServer::HandleBlocksRequest(const HttpRequest& request, const HttpResponder& responder) {
   static Counter& uploaded_bytes =
       GetCounter("zenith_peer_uploaded_bytes_total", "Bytes of blocks sent to other workers.");
-  if (buffered_bytes_ > max_buffered_bytes_ || !ReserveUpload(total_size))
-    return MakeLimitResponse();
-  std::string included(blocks.size(), '1');
-  std::optional<HttpBody> body = FindContiguousBlocks(blocks);
-  if (!body) {
-    buffered_bytes_ += total_size;
-    const std::shared_ptr<std::string> bytes(new std::string,
-                                             [this, total_size](std::string* buffer) {
-                                               buffered_bytes_ -= total_size;
-                                               delete buffer;
-                                             });
-    bytes->reserve(total_size);
-    for (size_t index = 0; index < blocks.size(); ++index) {
-      if (!AppendBlock(blocks[index], *bytes)) included[index] = '0';
-    }
-    body = HttpBody::FromSharedString(bytes);
-    const MutexLock lock(mutex_);
-    budget_bytes_ += total_size - body->size();
+  const StatusOr<std::vector<ObjectRef>> blocks = DecodePrefetchHints(request.body);
+  if (!blocks.ok()) return responder.Send(MakeErrorResponse(blocks.status()));
+  uint64_t total_size = 0;
+  for (const ObjectRef& block : *blocks) total_size += std::min(block.size, kMaxObjectBytes + 1);
+  if (total_size > kMaxObjectBytes) {
+    return responder.Send(
+        MakeTextResponse(413, fmt::format("the blocks exceed {} bytes", kMaxObjectBytes)));
   }
-  uploaded_bytes.Increment(static_cast<double>(body->size()));
-  HttpResponse response = MakeResponse(*std::move(body));
-  response.headers.Add(kIncludedBlocksHeader, included);
-  return response;
+  if (buffered_bytes_ > max_buffered_bytes_ || !ReserveUpload(0))
+    return responder.Send(MakeLimitResponse());
+  std::string included;
+  std::vector<ObjectRef> offered_blocks;
+  uint64_t offered_bytes = 0;
+  for (const ObjectRef& block : *blocks) {
+    included += TakeUpload(block.hash) ? '1' : '0';
+    if (included.back() == '0') continue;
+    offered_blocks.push_back(block);
+    offered_bytes += block.size;
+  }
+  ReserveUpload(offered_bytes);
+  const auto send = [this, responder](HttpBody body, const std::string& digits) {
+    uploaded_bytes.Increment(static_cast<double>(body.size()));
+    HttpResponse response = MakeResponse(std::move(body));
+    response.headers.Add(kIncludedBlocksHeader, digits);
+    responder.Send(std::move(response));
+  };
+  MutexLock lock(mutex_);
+  const std::optional<SharedBytes> bytes = recent_blocks_.FindAdjacentBlocks(offered_blocks);
+  lock.unlock();
+  if (bytes) return send(MakeCountedBody(*bytes), included);
+  if (!reader_.TrySubmit([this, offered_blocks, included, send, responder]() mutable {
+        if (buffered_bytes_ > max_buffered_bytes_) return responder.Send(MakeLimitResponse());
+        HttpBody body = ReadBlocks(offered_blocks, included);
+        send(std::move(body), included);
+      })) {
+    responder.Send(MakeLimitResponse());
+  }
+}
+
+HttpBody PeerServer::ReadBlocks(std::span<const ObjectRef> blocks, std::string& included) {
+  if (std::optional<HttpBody> body = FindContiguousBlocks(blocks)) return *std::move(body);
+  std::string bytes;
+  size_t index = 0;
+  for (char& digit : included) {
+    if (digit == '1' && !AppendBlock(blocks[index++], bytes)) digit = '0';
+  }
+  return MakeCountedBody(SharedBytes::FromString(std::move(bytes)));
+}
+
+HttpBody PeerServer::MakeCountedBody(const SharedBytes& bytes) {
+  buffered_bytes_ += bytes.view.size();
+  const auto release = [this, bytes](const void*) { buffered_bytes_ -= bytes.view.size(); };
+  return HttpBody::FromMemory(bytes.view, std::shared_ptr<const void>(this, release));
 }
 
 // Blocks that were downloaded together are adjacent in a cache file, and are sent without a copy.
 std::optional<HttpBody> PeerServer::FindContiguousBlocks(std::span<const ObjectRef> blocks) {
   std::optional<CacheExtent> run;
   for (const ObjectRef& block : blocks) {
-    if (!IsOffered(block.hash)) return std::nullopt;
     std::optional<CacheExtent> extent = cache_.FindVerified(block.hash);
     if (!extent || extent->size != block.size) return std::nullopt;
     if (!run) {
@@ -172,7 +214,13 @@ std::optional<HttpBody> PeerServer::FindContiguousBlocks(std::span<const ObjectR
 }
 
 bool PeerServer::AppendBlock(const ObjectRef& block, std::string& output) {
-  if (!IsOffered(block.hash)) return false;
+  MutexLock lock(mutex_);
+  const std::optional<SharedBytes> recent = recent_blocks_.FindAdjacentBlocks({&block, 1});
+  lock.unlock();
+  if (recent) {
+    output += recent->view;
+    return true;
+  }
   const std::optional<CacheExtent> extent = cache_.FindVerified(block.hash);
   const std::optional<std::string> bytes = extent && extent->size == block.size
                                                ? cache_.ReadRange(block.hash, 0, block.size)

@@ -2,104 +2,56 @@
 
 #include <algorithm>
 
-#include "base/logging.h"
-#include "base/metrics.h"
-
 namespace zenith {
-namespace {
 
-using fetch_tuning::kMaxPeers;
-using fetch_tuning::kPeerExpiryTime;
-using fetch_tuning::kPeerFailureLifetime;
-using fetch_tuning::kPeerReplacementTime;
+using namespace fetch_tuning;  // NOLINT(google-build-using-namespace)
 
-}  // namespace
-
-void PeerSet::AddPeer(const std::string& address) {
-  const MonotonicTime now = GetMonotonicTime();
-  const std::optional<MonotonicTime> failure_time = failure_times_.Find(address);
-  if ((failure_time && now - *failure_time < kPeerFailureLifetime) ||
-      std::ranges::count(peers_, address, &Peer::address) > 0) {
+void PeerSet::AddPeer(const Introduction& introduction, bool is_overdue, MonotonicTime now) {
+  const MonotonicTime* failure_time = failure_times_.Find(introduction.address);
+  if ((failure_time != nullptr && now - *failure_time < kPeerFailureLifetime) ||
+      std::ranges::count(peers_, introduction.address, &Peer::address) > 0) {
     return;
   }
-  if (peers_.size() == kMaxPeers) {
-    const PeerPointer least_useful = std::ranges::min(peers_, {}, &Peer::use_time);
-    if (now - least_useful->use_time < kPeerReplacementTime) return;
-    RemovePeer(*least_useful);
+  if (peers_.size() == kMaxPeers &&
+      std::erase(peers_, FindReplaceablePeer(introduction.is_near, is_overdue, now)) == 0) {
+    return;
   }
-  peers_.push_back(std::make_shared<Peer>(Peer{.address = address, .use_time = now}));
-  RefreshInventory(peers_.back());
-  expiry_timer_.RunAfter(kPeerExpiryTime);
+  if (peers_.empty()) usable_end_time_ = now + kFirstInventoryTimeout;
+  peers_.push_back(std::make_shared<Peer>(
+      Peer{.address = introduction.address, .is_near = introduction.is_near, .use_time = now}));
 }
 
-void PeerSet::RemovePeer(Peer& peer) {
-  if (peer.refresh_call != nullptr) peer.refresh_call->Cancel();
-  std::erase_if(peers_, [&](const PeerPointer& other) { return other.get() == &peer; });
-  if (peers_.empty()) is_usable_ = false;
-}
-
-void PeerSet::RemoveUnusedPeers() {
-  for (const PeerPointer& peer : std::vector(peers_)) {
-    if (GetMonotonicTime() - peer->use_time >= kPeerExpiryTime) RemovePeer(*peer);
-  }
-  if (!peers_.empty()) expiry_timer_.RunAfter(kPeerReplacementTime);
-}
-
-void PeerSet::RecordFailure(Peer& peer, const Status& error) {
-  static Counter& failures =
-      GetCounter("zenith_peer_failures_total",
-                 "Requests to other workers that failed or returned wrong bytes.");
-  failures.Increment();
-  LogDebug("peer {}: {}", peer.address, error);
-  failure_times_.Insert(peer.address, GetMonotonicTime(), 1);
-  RemovePeer(peer);
-}
-
-bool PeerSet::RecordResponse(Peer& peer, const StatusOr<HttpClientResponse>& response) {
-  if (absl::IsCancelled(response.status())) return false;
-  peer.is_responsive = response.ok() && response->status == 200;
-  if (peer.is_responsive) {
-    peer.is_downloading = response->headers.Contains(kDownloadingHeader);
-  } else if (!response.ok()) {
-    RecordFailure(peer, response.status());
-  } else if (response->status == kUploadLimitStatus) {
-    peer.Suspend();
-  } else {
-    RecordFailure(peer, UnavailableError("unexpected HTTP status {}", response->status));
-  }
-  return peer.is_responsive;
-}
-
-void PeerSet::RefreshInventories(bool is_urgent) {
-  const MonotonicTime now = GetMonotonicTime();
+PeerPointer PeerSet::FindReplaceablePeer(bool is_for_near_peer, bool is_overdue,
+                                         MonotonicTime now) const {
+  const bool has_spare_far_peer =
+      std::ranges::count(peers_, false, &Peer::is_near) > ssize_t{kMinFarPeers};
+  const auto is_replaceable = [&](const Peer& peer) {
+    if (is_for_near_peer && !peer.is_near) return has_spare_far_peer;
+    if (is_overdue && peer.has_answered) return now - peer.use_time >= kOverdueReplacementTime;
+    return (is_for_near_peer || !peer.is_near || !has_spare_far_peer) &&
+           now - peer.use_time >= kPeerReplacementTime;
+  };
+  PeerPointer least_useful;
   for (const PeerPointer& peer : peers_) {
-    if (peer->refresh_call == nullptr && peer->IsRefreshDue(is_urgent, now)) RefreshInventory(peer);
+    if (is_replaceable(*peer) && (!least_useful || peer->use_time < least_useful->use_time))
+      least_useful = peer;
   }
+  return least_useful;
 }
 
-void PeerSet::RefreshInventory(const PeerPointer& peer) {
-  static Counter& inventories =
-      GetCounter("zenith_peer_inventories_total", "Inventories received from other workers.");
-  const auto handle_response =
-      [this, peer, start_time = GetMonotonicTime()](const StatusOr<HttpClientResponse>& response) {
-        peer->refresh_call = nullptr;
-        peer->refresh_time = GetMonotonicTime();
-        if (!RecordResponse(*peer, response)) return;
-        const StatusOr<InventoryUpdate> update = DecodeInventoryUpdate(response->body);
-        if (!update.ok()) return RecordFailure(*peer, update.status());
-        peer->load.RecordResponseTime(response->body.size(),
-                                      peer->refresh_time - start_time - response->connect_time);
-        peer->inventory_index = update->end_index;
-        peer->inventory.AddEntries(update->entries);
-        is_usable_ = !peers_.empty();
-        inventories.Increment();
-        on_update_();
-      };
-  peer->refresh_call = http_.Start({.url = fmt::format("http://{}{}?from={}", peer->address,
-                                                       kInventoryUrlPath, peer->inventory_index),
-                                    .max_response_bytes = kMaxInventoryBytes,
-                                    .total_timeout = fetch_tuning::kProbeTimeout},
-                                   handle_response);
+void PeerSet::RecordFailure(const Peer& peer, MonotonicTime now) {
+  failure_times_.InsertOrAssign(peer.address, now);
+  std::erase_if(peers_, [&](const PeerPointer& other) { return other.get() == &peer; });
+}
+
+void PeerSet::RemoveUnusedPeers(MonotonicTime now) {
+  std::erase_if(peers_,
+                [&](const PeerPointer& peer) { return now - peer->use_time >= kPeerExpiryTime; });
+}
+
+bool PeerSet::HasNearPeer() const {
+  return std::ranges::any_of(
+      peers_, [](const PeerPointer& peer) { return peer->is_near && peer->is_responsive; });
 }
 
 }  // namespace zenith

@@ -67,15 +67,6 @@ void BlockAssembly::AddBlocks(std::span<const BlockRange> blocks, SharedBytes by
   }
 }
 
-std::vector<BlockRange> BlockAssembly::GetMissingRun() const {
-  std::vector<BlockRange> run = blocks_;
-  std::erase_if(run, [this](const BlockRange& block) {
-    return block.offset < missing_blocks_.front().offset ||
-           block.offset > missing_blocks_.back().offset;
-  });
-  return run;
-}
-
 FetchedBytes BlockAssembly::GetResult() const {
   // Blocks that happen to span their pack have not been checked against the pack's hash.
   return {.bytes = complete_bytes_,

@@ -30,8 +30,6 @@ class BlockAssembly {
   // `bytes` is the verified concatenation of `blocks`, which may have been added before.
   void AddBlocks(std::span<const BlockRange> blocks, SharedBytes bytes);
 
-  // Returns the adjacent blocks from the first missing one to the last.
-  std::vector<BlockRange> GetMissingRun() const;
   // Requires that no block is missing.
   FetchedBytes GetResult() const;
 

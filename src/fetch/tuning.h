@@ -78,7 +78,7 @@ struct WindowLimits {
   uint64_t max_bytes = 0;
 };
 inline constexpr WindowLimits kSinglePeerWindow{16, 2 * kMiB, 8 * kMiB};
-inline constexpr WindowLimits kAllPeersWindow{96, 8 * kMiB, 32 * kMiB};
+inline constexpr WindowLimits kAllPeersWindow{64, 8 * kMiB, 32 * kMiB};
 inline constexpr WindowLimits kProxyWindow{48, 2 * kMiB, 16 * kMiB};
 // A window's excess over the round trips. It covers a busy source's scheduling delays.
 inline constexpr Duration kTargetQueueTime = 25ms;
@@ -101,7 +101,19 @@ inline constexpr int kResponseTimesPerDemandHedge = 2;
 inline constexpr int kRoundTripsPerDemandHedge = 3;
 inline constexpr Duration kMinDemandHedgeDelay = 5ms;
 
-inline constexpr size_t kMaxPeers = 16;
+// Concurrent requests of one fetch to peers while the proxies are denied to it.
+inline constexpr size_t kMaxRequestsPerFetch = 3;
+// A speculative fetch waits for a random part of this time before it leaves the rack. The first
+// worker that does so passes the blocks on to the others.
+inline constexpr Duration kMaxFarDelay = 60ms;
+// Each block is uploaded at most this often, so that no block takes the budget of another.
+inline constexpr int kMaxUploadsPerBlock = 3;
+
+inline constexpr size_t kMaxPeers = 10;
+// Near peers do not replace the last of these many others.
+inline constexpr size_t kMinFarPeers = 2;
+// Replaces kPeerReplacementTime while a block is overdue.
+inline constexpr Duration kOverdueReplacementTime = 200ms;
 // Times without a delivery, after which a peer gives way to a new one, and is dropped in any case.
 inline constexpr Duration kPeerReplacementTime = 2s;
 inline constexpr Duration kPeerExpiryTime = 10s;
@@ -109,8 +121,34 @@ inline constexpr Duration kPeerFailureLifetime = 2min;
 // Between requests for a peer's inventory: usually, and while it may be getting a missing block.
 inline constexpr Duration kRefreshInterval = 1s;
 inline constexpr Duration kUrgentRefreshInterval = 50ms;
+// Replaces kUrgentRefreshInterval for a peer that holds the request until it has a new block.
+inline constexpr Duration kLongPollInterval = 4ms;
 // The same for a peer that was late or has refused. It doubles until the peer delivers.
 inline constexpr Duration kFirstRecoveryInterval = 30ms;
 inline constexpr int kMaxRecoveryDoublings = 5;
+
+// Claims. journal/block-claims.md has the measurements.
+
+// A worker claims at least this much of its oldest missing blocks, and more while the proxies are
+// waiting for the WAN.
+inline constexpr uint64_t kMinClaimWindowBytes = 4 * kMiB;
+inline constexpr uint64_t kWanClaimWindowBytes = 64 * kMiB;
+// Between the claims of a worker that needs no grants. They tell the tracker the proxies' speed.
+inline constexpr Duration kDirectClaimInterval = 50ms;
+// After a claim without a grant. It doubles up to Assignment::max_claim_delay.
+inline constexpr Duration kFirstClaimDelay = 2ms;
+// A denied block is overdue after this time, and is then claimed again at this interval.
+inline constexpr Duration kOverdueTime = 200ms;
+// The longest that a fetch waits for a grant or a holder. Also the total of such waiting without a
+// delivery from any peer, after which a worker waits no more until the next delivery. It grows with
+// the storm, because a thousand workers that stop waiting together block the proxies for minutes.
+inline constexpr Duration kMinClaimWaitTimeout = 2s;
+inline constexpr Duration kMaxClaimWaitTimeout = 10s;
+inline constexpr int kClaimDelaysPerWaitTimeout = 1000;
+// A worker that has no responsive peer waits this long for the first that it is introduced to.
+inline constexpr Duration kFirstInventoryTimeout = 30ms;
+// After this time without an assignment, the next tracker is asked for kTrackerFailureLifetime.
+inline constexpr std::chrono::milliseconds kClaimTimeout = 700ms;
+inline constexpr Duration kTrackerFailureLifetime = 5s;
 
 }  // namespace zenith::fetch_tuning

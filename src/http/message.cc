@@ -56,10 +56,15 @@ HttpBody HttpBody::FromString(std::string bytes) {
 }
 
 HttpBody HttpBody::FromSharedString(std::shared_ptr<const std::string> bytes) {
+  const std::string_view view = *bytes;
+  return FromMemory(view, std::move(bytes));
+}
+
+HttpBody HttpBody::FromMemory(std::string_view bytes, std::shared_ptr<const void> owner) {
   HttpBody body;
-  body.data_ = bytes->data();
-  body.range_ = {0, bytes->size()};
-  body.owner_ = std::move(bytes);
+  body.data_ = bytes.data();
+  body.range_ = {0, bytes.size()};
+  body.owner_ = std::move(owner);
   return body;
 }
 

@@ -33,6 +33,8 @@ class HttpBody {
 
   static HttpBody FromString(std::string bytes);
   static HttpBody FromSharedString(std::shared_ptr<const std::string> bytes);
+  // `owner` keeps `bytes` valid.
+  static HttpBody FromMemory(std::string_view bytes, std::shared_ptr<const void> owner);
 
   // `owner` keeps `descriptor` open.
   static HttpBody FromDescriptor(int descriptor, ByteRange range,

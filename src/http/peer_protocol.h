@@ -22,6 +22,16 @@ inline constexpr std::chrono::milliseconds kAnnouncementInterval{500};
 inline constexpr size_t kMaxAnnouncedObjects = 128;
 inline constexpr size_t kMaxPeersPerResponse = 8;
 
+// In that response: how many of the first lines name workers in the requester's rack.
+inline constexpr std::string_view kNearPeersHeader = "Zenith-Near-Peers";
+// In an announcement or a claim: text that is equal for the workers of one rack. Optional.
+inline constexpr std::string_view kRackHeader = "Zenith-Rack";
+
+struct Introduction {
+  std::string address;  // "HOST:PORT".
+  bool is_near = false;
+};
+
 // What a worker has done since its previous announcement.
 struct Announcement {
   uint16_t port = 0;
@@ -35,6 +45,10 @@ StatusOr<Announcement> DecodeAnnouncement(std::string_view bytes);
 
 // GET from a peer, with the query "from=INDEX". The response is from EncodeInventoryUpdate.
 inline constexpr std::string_view kInventoryUrlPath = "/inventory";
+// With "wait=1" too, a peer that has no new entry answers at its next one, or after this time.
+inline constexpr std::chrono::milliseconds kMaxInventoryWaitTime{250};
+// "1" in the responses of a peer that supports "wait=1".
+inline constexpr std::string_view kLongPollHeader = "Zenith-Long-Poll";
 inline constexpr size_t kMaxInventoryEntries = 32768;
 inline constexpr uint64_t kMaxInventoryBytes = 1 << 20;
 
@@ -43,7 +57,7 @@ struct InventoryEntry {
   ByteRange range;
 };
 
-// A part of the log of the ranges that a worker has cached.
+// A part of the log of the ranges that a worker has downloaded.
 struct InventoryUpdate {
   uint64_t end_index = 0;  // The "from" of the next request.
   std::vector<InventoryEntry> entries;

@@ -42,6 +42,10 @@ struct ProxyMetrics {
       GetCounter("zenith_proxy_dropped_hints_total", "Prefetch hints dropped at the queue limit.");
   Counter& peer_announcements = GetCounter("zenith_proxy_peer_announcements_total",
                                            "Announcements of workers with peer exchange.");
+  Counter& peer_claims =
+      GetCounter("zenith_proxy_peer_claims_total", "Requests of workers for grants of blocks.");
+  Counter& denied_blocks = GetCounter("zenith_proxy_denied_blocks_total",
+                                      "Claimed blocks that a worker was told to get from a peer.");
   Counter& peer_introductions = GetCounter("zenith_proxy_peer_introductions_total",
                                            "Addresses of peers that were sent to workers.");
   Gauge& pending_objects =

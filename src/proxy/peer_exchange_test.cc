@@ -7,6 +7,7 @@
 #include "fetch/peer_server.h"
 #include "fetch/peer_transfer.h"
 #include "fetch/testing/get_blocks.h"
+#include "http/claim_protocol.h"
 #include "proxy/metrics.h"
 #include "proxy/testing/proxy_fixture.h"
 
@@ -80,6 +81,24 @@ class PeerExchangeTest : public ProxyFixture {
     });
   }
 
+  static std::unique_ptr<PeerServer> StartPeerServer(DiskCache& cache, PeerOptions options) {
+    options.listen_address = HostPort{"127.0.0.1", 0};
+    return PeerServer::Start(options, &cache, [] { return 0; }).value();
+  }
+
+  void RecordDownload(PeerServer& server, uint64_t first, uint64_t count) const {
+    server.RecordDownload(
+        pack_.hash, ListBlocks(first, count),
+        SharedBytes::FromString(content_.substr(first * kBlockSize, count * kBlockSize)), 0);
+  }
+
+  HttpClientResponse RequestBlocks(const PeerServer& server, uint64_t first, uint64_t count) const {
+    HttpClientRequest request =
+        MakeBlocksRequest(fmt::format("127.0.0.1:{}", server.port()), ListBlocks(first, count));
+    request.allows_pooled_body = false;
+    return client_->Send(request).value();
+  }
+
   // Starts a server that claims to hold the whole pack.
   std::unique_ptr<HttpServer> AddFakePeer(const PeerBehavior& on_blocks,
                                           const PeerBehavior& on_inventory = nullptr) {
@@ -111,7 +130,7 @@ TEST_F(PeerExchangeTest, CombinesSeveralPeersEvenAfterTheProxyHasFailed) {
   Worker& worker = AddWorker();
   for (const uint64_t first : {0, 8}) {
     const double initial_bytes = GetPeerCounter("downloaded_bytes");
-    // The holder gains upload budget. The worker caches nothing, and so serves nothing.
+    // Each download of the holder allows further uploads.
     ASSERT_TRUE(WaitUntil([&] {
       FetchBlocks(first == 0 ? first_holder : second_holder, first, 8);
       EXPECT_OK(GetBlocks(*worker.fetcher, pack_, ListBlocks(first, 1)));
@@ -131,8 +150,7 @@ TEST_F(PeerExchangeTest, AssemblesBlocksThatArriveInOverlappingParts) {
   };
   add_blocks({ListBlocks(2, 1)[0], ListBlocks(4, 1)[0], ListBlocks(7, 1)[0]});
   EXPECT_EQ(assembly.missing_blocks().size(), 3);
-  EXPECT_EQ(assembly.GetMissingRun().size(), 4);
-  add_blocks(assembly.GetMissingRun());
+  add_blocks(ListBlocks(3, 4));
   ASSERT_TRUE(assembly.missing_blocks().empty());
   EXPECT_TRUE(assembly.GetResult().bytes.view == content_.substr(2 * kBlockSize, 6 * kBlockSize));
 }
@@ -165,20 +183,42 @@ TEST_F(PeerExchangeTest, SimultaneousWorkersWithOverlappingRunsGetTheRightBytes)
   EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(pack_.hash)), 1);
 }
 
-TEST_F(PeerExchangeTest, LimitsUploadsByRateAndToThreeTimesTheDownloads) {
+TEST_F(PeerExchangeTest, LimitsUploadsByRateAndToThreeOfEachBlock) {
   DiskCache& cache = *AddWorker().cache;
-  CacheBlocks(cache, ListBlocks(0, 2));
-  for (const auto& [rate, expected_count] : {std::pair<uint64_t, int>{kGiB, 6}, {1, 1}}) {
-    ASSERT_OK_AND_ASSIGN(const auto server, PeerServer::Start({HostPort{"127.0.0.1", 0}, rate},
-                                                              &cache, [] { return 0; }));
-    server->RecordDownload(pack_.hash, ListBlocks(0, 2), 0);
-    const HttpClientRequest request =
-        MakeBlocksRequest(fmt::format("127.0.0.1:{}", server->port()), ListBlocks(1, 1));
-    for (int count = 0; count < expected_count; ++count) {
-      EXPECT_TRUE(client_->FetchBody(request).value() == content_.substr(kBlockSize, kBlockSize));
-    }
-    EXPECT_EQ(client_->Send(request).value().status, kUploadLimitStatus);
+  for (const auto& [rate, expected_count] : {std::pair<uint64_t, int>{kGiB, 3}, {1, 1}}) {
+    const auto server = StartPeerServer(cache, {.upload_bytes_per_second = rate});
+    RecordDownload(*server, 0, 2);
+    for (int count = 0; count < expected_count; ++count)
+      EXPECT_TRUE(RequestBlocks(*server, 1, 1).body == content_.substr(kBlockSize, kBlockSize));
+    const HttpClientResponse response = RequestBlocks(*server, 0, 2);
+    EXPECT_EQ(response.status, rate == 1 ? kUploadLimitStatus : 200);
+    if (rate == 1) continue;
+    EXPECT_EQ(response.headers.Get(kIncludedBlocksHeader), "10");
+    EXPECT_TRUE(response.body == content_.substr(0, kBlockSize));
   }
+}
+
+TEST_F(PeerExchangeTest, ServesTheLatestBlocksFromMemoryAndOlderOnesFromTheCache) {
+  DiskCache& cache = *AddWorker().cache;
+  const auto server = StartPeerServer(cache, {.buffer_bytes = 6 * kBlockSize});
+  for (const uint64_t first : {0, 2, 4}) RecordDownload(*server, first, 2);
+  CacheBlocks(cache, ListBlocks(1, 1));
+  const HttpClientResponse response = RequestBlocks(*server, 0, 7);
+  EXPECT_EQ(response.headers.Get(kIncludedBlocksHeader), "0111110");
+  EXPECT_TRUE(response.body == content_.substr(kBlockSize, 5 * kBlockSize));
+}
+
+TEST_F(PeerExchangeTest, ALongPollEndsWithTheNextDownloadOrEmpty) {
+  const auto server = StartPeerServer(*AddWorker().cache, {});
+  const auto count_entries = [&] {
+    const std::string url = fmt::format("http://127.0.0.1:{}/inventory?wait=1", server->port());
+    return DecodeInventoryUpdate(client_->FetchBody({.url = url}).value()).value().entries.size();
+  };
+  const MonotonicTime start_time = GetMonotonicTime();
+  EXPECT_EQ(count_entries(), 0);
+  EXPECT_GE(GetMonotonicTime() - start_time, kMaxInventoryWaitTime / 2);
+  const std::jthread poller([&] { EXPECT_TRUE(WaitUntil([&] { return count_entries() == 1; })); });
+  RecordDownload(*server, 0, 2);
 }
 
 TEST_F(PeerExchangeTest, APeerThatSendsWrongResponsesIsDropped) {
@@ -242,6 +282,29 @@ TEST_F(PeerExchangeTest, APeerThatNeverAnswersIsNotAskedForBlocks) {
   ASSERT_TRUE(FetchUntil(worker, 0, 1, [&] { return was_contacted.load(); }));
   FetchBlocks(worker, 0, kBlockCount);
   EXPECT_EQ(GetPeerCounter("requests"), request_count);
+}
+
+TEST_F(PeerExchangeTest, AGranteeThatNeverDeliversOnlyDelaysABlock) {
+  const auto peer = AddFakePeer(HoldRequest, [](const HttpResponder& responder) {
+    responder.Send({200, {}, HttpBody::FromString(EncodeInventoryUpdate({}))});
+  });
+  Claim claim{.port = peer->port()};
+  for (const BlockRange& block : ListBlocks(0, kBlockCount))
+    claim.blocks.push_back({MakeBlockKey(pack_.hash.GetPrefix(), block.offset)});
+  const Counter& denied_blocks = ProxyMetrics::Get().denied_blocks;
+  const double initial_count = denied_blocks.Value();
+  EXPECT_TRUE(WaitUntil([&] {
+    // A restart makes the fake peer the first claimant again.
+    workers_.clear();
+    RestartProxy();
+    EXPECT_OK(client_->FetchBody({.method = "POST",
+                                  .url = proxy_->url() + std::string(kClaimsUrlPath),
+                                  .body = EncodeClaim(claim)}));
+    Worker& worker = AddWorker();
+    for (uint64_t block = 0; block < kBlockCount && denied_blocks.Value() == initial_count; ++block)
+      FetchBlocks(worker, block, 1);
+    return denied_blocks.Value() > initial_count;
+  }));
 }
 
 TEST_F(PeerExchangeTest, AnnouncementsFollowTimeAndNotTheNumberOfFetches) {

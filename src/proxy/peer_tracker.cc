@@ -14,93 +14,98 @@ namespace {
 
 using namespace proxy_tuning;
 
-constexpr size_t kMaxDraws = 8 * kMaxPeersPerResponse;
+RackId GetRackId(const HttpRequest& request) {
+  return ComputeRackId(request.headers.Get(kRackHeader).value_or(""), request.client_address);
+}
 
 }  // namespace
 
-HttpResponse PeerTracker::HandleRequest(const HttpRequest& request) {
+PeerTracker::PeerTracker(uint64_t load_threshold, uint32_t seed)
+    : load_threshold_(load_threshold),
+      random_(seed),
+      admission_(load_threshold > 1 ? load_threshold - 1 : load_threshold) {}
+
+HttpResponse PeerTracker::HandleAnnouncement(const HttpRequest& request) {
   const StatusOr<Announcement> announcement = DecodeAnnouncement(request.body);
   if (!announcement.ok()) return MakeErrorResponse(announcement.status());
-  const std::vector<std::string> peers =
-      Announce(HostPort{request.client_address, announcement->port}.ToString(), *announcement,
-               GetMonotonicTime());
+  const std::vector<Introduction> peers =
+      Announce(HostPort{request.client_address, announcement->port}.ToString(), GetRackId(request),
+               *announcement, GetMonotonicTime());
   ProxyMetrics::Get().peer_announcements.Increment();
   ProxyMetrics::Get().peer_introductions.Increment(static_cast<double>(peers.size()));
-  return MakeTextResponse(200, absl::StrJoin(peers, "\n"));
+  const auto append_address = [](std::string* text, const Introduction& peer) {
+    *text += peer.address;
+  };
+  HttpResponse response = MakeTextResponse(200, absl::StrJoin(peers, "\n", append_address));
+  response.headers.Add(kNearPeersHeader,
+                       std::to_string(std::ranges::count(peers, true, &Introduction::is_near)));
+  return response;
 }
 
-std::vector<std::string> PeerTracker::Announce(const std::string& address,
-                                               const Announcement& announcement,
-                                               MonotonicTime now) {
-  const MutexLock lock(mutex_);
-  const WorkerId id = RegisterWorker(address, now);
-  std::vector<std::shared_ptr<Holders>> shared_objects;
-  for (const ObjectKey object : announcement.objects) {
-    std::shared_ptr<Holders> holders = AddHolder(object, id, now);
-    if (holders->size() > 1) shared_objects.push_back(std::move(holders));
-  }
-  if (!UpdateLoad(announcement.wait_time, now) || shared_objects.empty()) return {};
+HttpResponse PeerTracker::HandleClaim(const HttpRequest& request) {
+  const StatusOr<Claim> claim = DecodeClaim(request.body);
+  if (!claim.ok()) return MakeErrorResponse(claim.status());
+  const Assignment assignment =
+      AssignBlocks(HostPort{request.client_address, claim->port}.ToString(), GetRackId(request),
+                   *claim, GetMonotonicTime());
+  ProxyMetrics& metrics = ProxyMetrics::Get();
+  metrics.peer_claims.Increment();
+  metrics.denied_blocks.Increment(
+      static_cast<double>(std::ranges::count(assignment.grants, false)));
+  metrics.peer_introductions.Increment(static_cast<double>(assignment.peers.size()));
+  return {200, {}, HttpBody::FromString(EncodeAssignment(assignment))};
+}
 
-  std::vector<std::string> peers;
-  for (size_t draw = 0; draw < kMaxDraws && peers.size() < kMaxPeersPerResponse; ++draw) {
-    const Holders& holders = *shared_objects[draw % shared_objects.size()];
-    const Worker* peer = FindWorker(holders[random_() % holders.size()], now);
-    if (peer != nullptr && peer->id != id && std::ranges::count(peers, peer->address) == 0) {
-      peers.push_back(peer->address);
-    }
-  }
+std::vector<Introduction> PeerTracker::Announce(const std::string& address, RackId rack,
+                                                const Announcement& announcement,
+                                                MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  const WorkerId id = directory_.RegisterWorker(address, rack, now);
+  for (const ObjectKey object : announcement.objects) directory_.AddHolder(object, id, now);
+  std::vector<Introduction> peers;
+  if (!UpdateLoad(announcement.wait_time, now)) return peers;
+  directory_.DrawPeers(announcement.objects, id, /*is_near=*/true, kNearPeersPerResponse, now,
+                       peers);
+  directory_.DrawPeers(announcement.objects, id, /*is_near=*/false, kMaxPeersPerResponse, now,
+                       peers);
+  std::ranges::stable_sort(peers, std::greater(), &Introduction::is_near);
   return peers;
+}
+
+Assignment PeerTracker::AssignBlocks(const std::string& address, RackId rack, const Claim& claim,
+                                     MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  const WorkerId id = directory_.RegisterWorker(address, rack, now);
+  directory_.AddHolder(claim.object, id, now);
+  UpdateLoad(Duration(0), now);
+  Assignment assignment;
+  assignment.is_direct = admission_.AdmitWorker(id, claim.response_time, load_, now);
+  assignment.max_claim_delay =
+      std::chrono::milliseconds(1000 * admission_.active_count() / kMaxClaimsPerSecond);
+  for (const ClaimedBlock& block : claim.blocks) {
+    const BlockLeases::Decision decision = leases_.ClaimBlock(block, id, now, random_);
+    const bool is_granted =
+        assignment.is_direct || decision.is_granted || block.state == BlockState::kFetching;
+    assignment.grants.push_back(is_granted);
+    assignment.has_duplicates |= decision.other_claimant.has_value();
+    if (decision.other_claimant && !assignment.is_direct && assignment.peers.empty())
+      directory_.AddPeer(*decision.other_claimant, id, now, assignment.peers);
+  }
+  if (assignment.is_direct) return assignment;
+  const std::span objects(&claim.object, 1);
+  directory_.DrawPeers(objects, id, /*is_near=*/true, kNearPeersPerResponse, now, assignment.peers);
+  directory_.DrawPeers(objects, id, /*is_near=*/false, assignment.peers.size() + 1, now,
+                       assignment.peers);
+  return assignment;
 }
 
 bool PeerTracker::UpdateLoad(Duration wait_time, MonotonicTime now) {
   now = std::max(now, load_time_);
   load_ *= std::exp(-ToSeconds(now - std::exchange(load_time_, now)) / kLoadAverageSeconds);
   load_ += ToSeconds(wait_time) / kLoadAverageSeconds;
-  if (load_ >= load_threshold_) introduction_end_time_ = now + kMinIntroductionTime;
+  if (load_ >= static_cast<double>(load_threshold_))
+    introduction_end_time_ = now + kMinIntroductionTime;
   return now < introduction_end_time_;
-}
-
-PeerTracker::WorkerId PeerTracker::RegisterWorker(const std::string& address, MonotonicTime now) {
-  const auto [found, is_new] = ids_by_address_.try_emplace(address, next_id_);
-  const WorkerId id = found->second;
-  if (is_new && workers_.size() < kMaxWorkers) workers_.emplace_back();
-  Worker& worker = workers_[id % kMaxWorkers];
-  if (is_new) {
-    ids_by_address_.erase(worker.address);
-    worker = {next_id_++, address};
-  }
-  worker.announcement_time = now;
-  return id;
-}
-
-const PeerTracker::Worker* PeerTracker::FindWorker(WorkerId id, MonotonicTime now) const {
-  const Worker& worker = workers_[id % kMaxWorkers];
-  const bool is_current = worker.id == id && now - worker.announcement_time < kAnnouncementLifetime;
-  return is_current ? &worker : nullptr;
-}
-
-std::shared_ptr<PeerTracker::Holders> PeerTracker::AddHolder(ObjectKey object, WorkerId id,
-                                                             MonotonicTime now) {
-  std::shared_ptr<Holders> holders = holders_.Find(object).value_or(nullptr);
-  if (holders == nullptr) {
-    holders = std::make_shared<Holders>();
-    holders_.Insert(object, holders, 1);
-  }
-  const auto is_expired = [&](WorkerId holder) {
-    mutex_.AssumeHeld();
-    return FindWorker(holder, now) == nullptr;
-  };
-  // Sampling makes the cost of a scan proportional to the number of holders that it removes.
-  if (!holders->empty() && is_expired((*holders)[random_() % holders->size()])) {
-    std::erase_if(*holders, is_expired);
-  }
-  if (std::ranges::find(*holders, id) != holders->end()) return holders;
-  if (holders->size() < kMaxHoldersPerObject) {
-    holders->push_back(id);
-  } else {
-    (*holders)[random_() % holders->size()] = id;
-  }
-  return holders;
 }
 
 }  // namespace zenith

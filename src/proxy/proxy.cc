@@ -32,7 +32,7 @@ class SiteProxy final : public Proxy {
             std::unique_ptr<DiskCache> disk_cache, std::unique_ptr<HttpClient> client,
             std::unique_ptr<HttpClient> object_client, std::unique_ptr<HttpClient> trace_client)
       : directory_(std::move(directory)),
-        peer_tracker_(static_cast<double>(options.peer_threshold)),
+        peer_tracker_(options.peer_threshold),
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
         object_client_(std::move(object_client)),
@@ -108,7 +108,10 @@ class SiteProxy final : public Proxy {
 
   void RouteRequest(HttpRequest request, const HttpResponder& responder) {
     if (request.origin.empty() && request.method == "POST" && request.path == kPeersUrlPath) {
-      return responder.Send(peer_tracker_.HandleRequest(request));
+      return responder.Send(peer_tracker_.HandleAnnouncement(request));
+    }
+    if (request.origin.empty() && request.method == "POST" && request.path == kClaimsUrlPath) {
+      return responder.Send(peer_tracker_.HandleClaim(request));
     }
     const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
     const std::optional<std::string_view> own_url = request.headers.Get(kSiblingHeader);

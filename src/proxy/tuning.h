@@ -120,12 +120,36 @@ inline constexpr std::chrono::seconds kUntrustedRetryInterval{60};
 
 // Enough that most holders have finished with an object, even at 100 arrivals per second.
 inline constexpr size_t kMaxHoldersPerObject = 512;
+inline constexpr size_t kMaxHoldersPerRack = 24;
+inline constexpr size_t kNearPeersPerResponse = 6;
+// Without --rack, the IPv4 addresses with this common prefix count as a rack. Its 32 addresses lie
+// in one or two racks of 40 whether each rack has a subnet or all are numbered in sequence.
+inline constexpr int kRackPrefixBits = 27;
 // A worker that has not announced itself for this long is no longer introduced.
 inline constexpr std::chrono::minutes kAnnouncementLifetime{10};
 // The time constant of the load average. Introductions lower that load, which would end them at
 // once, so they last at least kMinIntroductionTime.
 inline constexpr double kLoadAverageSeconds = 1;
 inline constexpr std::chrono::seconds kMinIntroductionTime{10};
+
+// Granting blocks. journal/block-claims.md has the measurements.
+
+// Covers a lost renewal, and the time in which a block reaches 5,000 workers.
+inline constexpr Duration kLeaseTime = 500ms;
+// A grantee that never finishes delays the others by this much.
+inline constexpr Duration kMaxRenewedLeaseTime = 1500ms;
+// A worker that finds no holder this long after the lease's last renewal need not wait for one.
+inline constexpr Duration kLeaseMemoryTime = 3s;
+// About one core of a proxy.
+inline constexpr size_t kMaxClaimsPerSecond = 20'000;
+// A worker counts as active for this long after a claim.
+inline constexpr Duration kClaimActivityTime = 1s;
+// Twice the queue that a worker's own window builds.
+inline constexpr Duration kSlowResponseTime = 50ms;
+// Two slow reports in a row exceed it. One slow worker among eight fast ones does not.
+inline constexpr double kMaxCongestionScore = 0.7;
+inline constexpr Duration kMinCongestionTime = 2s;
+inline constexpr double kMaxLoadPerDirectWorker = 4;
 
 // Traces and pushes.
 

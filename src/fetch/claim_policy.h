@@ -1,0 +1,63 @@
+// When a worker needs the tracker's grant for the proxies, and when it asks for one.
+#pragma once
+
+#include "fetch/peer_network.h"
+
+namespace zenith {
+
+// A worker whose claims are granted leads the storm, and claims at once. One whose claims are
+// denied follows, and claims ever later, because its peers will have the blocks by then. Grants are
+// hints: waiting for them is bounded. journal/block-claims.md has the reasons.
+//
+// No I/O; not thread-safe.
+class ClaimPolicy {
+ public:
+  // False if the worker may use the proxies freely.
+  bool NeedsGrants() const { return !is_direct_ && futile_wait_time_ < wait_timeout_; }
+  // True if the tracker has seen other workers claim the same blocks.
+  bool HasDuplicates(MonotonicTime now) const {
+    return duplicate_time_ && now - *duplicate_time_ < fetch_tuning::kDeliveryLifetime;
+  }
+
+  // Returns the missing blocks of `fetch` that may be requested from the proxies now. If there are
+  // none, the fetch counts as waiting for a grant.
+  std::vector<BlockRange> TakeGrantedBlocks(ScheduledFetch& fetch, MonotonicTime now) const;
+  static bool IsOverdue(const ScheduledFetch& fetch, MonotonicTime now);
+
+  // Call after each scheduling pass, with the fetches that wait for a grant, the oldest first, and
+  // those that have a request at the proxies. Returns the claim to send, if one is due.
+  std::optional<Claim> Update(std::span<const ScheduledFetchPointer> waiting_fetches,
+                              std::span<const ScheduledFetchPointer> fetching_fetches,
+                              bool are_proxies_missing, MonotonicTime now);
+  // `assignment` answers the last claim. It is null if the tracker has failed, and another is to be
+  // asked.
+  void HandleAssignment(const Assignment* assignment, MonotonicTime now);
+
+  void RecordProxyResponse(uint64_t size, Duration response_time);
+  void RecordPeerDelivery() { futile_wait_time_ = Duration(0); }
+
+ private:
+  struct PendingBlock {
+    ScheduledFetchPointer fetch;  // Null unless the block waits for a grant.
+    BlockRange block;
+  };
+
+  bool IsClaimDue(const ScheduledFetch& fetch, MonotonicTime now) const;
+  void AddBlocks(const ScheduledFetchPointer& fetch, std::span<const BlockRange> blocks,
+                 BlockState state, Claim& claim);
+
+  bool is_direct_ = true;
+  bool is_claim_pending_ = false;
+  std::vector<PendingBlock> pending_blocks_;  // Those of the last claim.
+  std::optional<MonotonicTime> claim_time_;
+  std::optional<MonotonicTime> duplicate_time_;
+  Duration claim_delay_{0};
+  Duration wait_timeout_ = fetch_tuning::kMinClaimWaitTimeout;
+  // Of the proxies' responses since the last claim.
+  double response_bytes_ = 0;
+  double response_byte_seconds_ = 0;
+  Duration futile_wait_time_{0};  // Since the last delivery from a peer.
+  std::optional<MonotonicTime> wait_update_time_;
+};
+
+}  // namespace zenith
