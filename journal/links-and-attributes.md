@@ -45,5 +45,6 @@ The kernel caches no attribute of a FUSE file, and after one `ENOSYS` never asks
 not measured. A mount of version 1 therefore still answers `ENOSYS`, and `--no-xattrs` does so for version 2. Answering `ENOSYS` until the tree has an
 attribute was rejected: one `ls -l` would hide all later attributes from that mount.
 
-`FUSE_POSIX_ACL` would let the kernel cache absent ACLs, but costs a request for each cold inode. Other namespaces get `EOPNOTSUPP` instead, which `ls`
-remembers for the device.
+`FUSE_POSIX_ACL` would let the kernel cache absent ACLs, but costs a request for each cold inode. Other namespaces get `EOPNOTSUPP`, which `ls`
+remembers for the device. That answer was tried for ACLs too, but fuse-overlayfs passes it to the kernel, which then refuses every user but the owner.
+So ACLs get `ENODATA`, and `ls -l` sends a request for each entry.

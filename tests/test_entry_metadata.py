@@ -86,7 +86,8 @@ def test_links_and_attributes_reach_live_and_pinned_trees(cluster, source, kind)
     for tree in (get_current_tree(cluster), get_current_tree(cluster, ".zenith/revisions/1/app")):
         assert list_links(tree) == LINKS
         assert list_attributes(tree) == ATTRIBUTES
-        assert [os.stat(tree / name).st_nlink for name in ("bin/a", "lib/e", "outside")] == [3, 2, 1]
+        link_counts = [os.stat(tree / name).st_nlink for name in ("bin/a", "lib/e", "outside")]
+        assert link_counts == [3, 2, 1]
 
 
 def test_hard_linked_library_is_loaded_once(cluster, tmp_path):
@@ -106,7 +107,8 @@ def test_copies_have_their_own_links_and_equal_catalogs(cluster, source):
     assert cluster.publish(source, "app/v2")["uploaded_pack_bytes"] == 0
     cluster.run_publisher_command("cp", "app/v1", "app/v3")
     assert list_links(get_current_tree(cluster)) == [
-        [f"{version}/{name}" for name in names] for version in ("v1", "v2", "v3") for names in LINKS]
+        [f"{version}/{name}" for name in names] for version in ("v1", "v2", "v3")
+        for names in LINKS]
 
 
 def test_switch_replaces_one_name_and_changed_attributes(cluster, source):
@@ -169,10 +171,24 @@ def test_other_namespaces_are_dropped_and_named(cluster, tmp_path):
     assert result["dropped_extended_attribute_paths"] == ["/app/b", "/app/ping"]
     tree = get_current_tree(cluster)
     assert list_attributes(tree) == {"ping": {"user.a": b"1"}}
-    for key, expected in (("security.capability", errno.EOPNOTSUPP), ("user.b", errno.ENODATA)):
+    for key, expected in (("security.capability", errno.EOPNOTSUPP),
+                          ("system.posix_acl_access", errno.ENODATA), ("user.b", errno.ENODATA)):
         with pytest.raises(OSError) as error:
             os.getxattr(tree / "ping", key)
         assert error.value.errno == expected
+
+
+def test_open_directory_keeps_its_attributes_after_its_removal(cluster, tmp_path):
+    source = write_tree(tmp_path / "removed", {"file": "1"})
+    os.setxattr(source, "user.a", b"1")
+    cluster.publish(source, "app")
+    descriptor = os.open(get_current_tree(cluster), os.O_RDONLY)
+    try:
+        cluster.run_publisher_command("rm", "app")
+        cluster.mounts[0].wait_for_revision(cluster.origin.get_revision())
+        assert os.listxattr(descriptor) == ["user.a"] and os.getxattr(descriptor, "user.a") == b"1"
+    finally:
+        os.close(descriptor)
 
 
 def test_attributes_can_be_turned_off(cluster, source):

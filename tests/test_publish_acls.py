@@ -115,6 +115,7 @@ def test_nfs4_acl_restricts_the_mode(cluster, make_nfs4_source, text, expected_m
 
 def test_truncated_nfs4_acl_is_refused(cluster, tmp_path):
     value = encode_nfs4_acl("everyone@:rx::allow")[:-4]
-    source = write_archive(tmp_path / "source.tar", {"SCHILY.xattr.system.nfs4_acl": value.decode()})
+    headers = {"SCHILY.xattr.system.nfs4_acl": value.decode()}
+    source = write_archive(tmp_path / "source.tar", headers)
     assert '"tool": its NFSv4 ACL is truncated' in get_refusal(
         cluster, "publish", source, "--path=app")

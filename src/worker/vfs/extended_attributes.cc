@@ -45,8 +45,10 @@ bool TryAnswerAttributeRequest(const MountContext& context, const Request& reque
   if (IsListRequest(request) || GetAttributeName(request).starts_with(kUserAttributePrefix)) {
     return false;
   }
-  // Unlike after ENODATA, `ls -l` then asks for no other file's ACL or label.
-  channel.SendError(request, EOPNOTSUPP);
+  // fuse-overlayfs passes on the error for an ACL, and any but ENODATA then fails a permission
+  // check. After EOPNOTSUPP, `ls -l` asks for no other file's label.
+  const bool is_acl = GetAttributeName(request).starts_with("system.posix_acl_");
+  channel.SendError(request, is_acl ? ENODATA : EOPNOTSUPP);
   return true;
 }
 
@@ -58,12 +60,19 @@ Status AnswerAttributeRequest(MountContext& context, const Request& request, con
       return OkStatus();
     });
   }
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
-                          context.GetTreeView(node, call).FindEntry(node.path));
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, context.GetTreeView(node, call).FindEntry(node.path));
+  if (!IsDirectory(entry.get()) && node.is_live()) {
+    // The directory was opened, or the walk began, before a switch removed it.
+    if (const auto revision = context.table().FindLiveRevision(node.listing_version - 1)) {
+      ZENITH_ASSIGN_OR_RETURN(
+          entry,
+          context.GetTreeView(call.reader(), *revision, /*is_live=*/true).FindEntry(node.path));
+    }
+  }
   if (IsDirectory(entry.get())) {
     SendAttributes(context.channel(), request, *entry);
   } else {
-    context.channel().SendError(request, ESTALE);  // A switch has removed the directory.
+    context.channel().SendError(request, ESTALE);  // Its last revision is no longer kept.
   }
   return OkStatus();
 }

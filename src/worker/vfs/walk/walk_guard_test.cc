@@ -212,7 +212,7 @@ TEST_F(WalkGuardTest, CallsOnDescriptorOfAddedDirectoryDoNotGetEstale) {
 
 TEST_F(WalkGuardTest, ExtendedAttributeOfOpenAddedDirectoryDoesNotGetEstale) {
   CallOnOpenAddedDirectory([](int descriptor) {
-    EXPECT_EQ(FormatResult(fgetxattr(descriptor, "user.name", nullptr, 0)), "EOPNOTSUPP");
+    EXPECT_EQ(FormatResult(fgetxattr(descriptor, "user.name", nullptr, 0)), "ENODATA");
   });
 }
 
