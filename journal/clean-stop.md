@@ -13,4 +13,7 @@ an estimated 2 to 7 minutes per replica at 900 million files, and hours on rotat
 The time of the stop is the ctime of a new file, so it comes from the same clock as the others. The record is written only if the watcher has missed and
 reported nothing and no object has a corruption mark. The catalogs are still read after the start, in the background, to find decay.
 
+With 8 million files in 12,505 objects and 8 ms added to each `open`, three replicas were restarted in turn. Each served after 0.2 s, and the next publish was
+confirmed in 0.2 s (one run; `stat` had no added delay).
+
 The cost still grows with the number of objects, about two million at full size. With cold inodes on a rotating disk, that misses 5 s.

@@ -47,6 +47,9 @@ The first two are in 0.4.0's rules too. The old model ran two origins only witho
 3. **One record made a corruption worse** (seed 8,701). A replica that had not finished its first sync lost that fact with its record, and then vouched for
    an old manifest. With separate marker files it would have kept it. A corrupt record now means the worst of every fact.
 
+One finding is open, and costs only time (seed 34,528 of `SurvivesTwoOrigins`). The delayed proposal of a crashed origin can reach a majority after another origin has
+become ready with a lower limit. That origin cannot outbid it, and confirms nothing until it restarts.
+
 A review of the servers' switch to the machines, by a model, found two more. The migration omitted `state/unverified-epoch`, which I had taken for unreleased, so an
 upgrade would have verified such a replica. And a corrupt record dropped a pending review; it now stands for a review of all revisions.
 

@@ -17,6 +17,19 @@ answer costs only time. For that reason the commit stops waiting as soon as a qu
 A replica fetches only from an upstream that is the origin. A sibling would take requests for unknown objects as a sign of loss, and check its directory.
 It keeps the origin's reserve of free space, since an upload that is never committed must not stop its confirmations.
 
+## Measurements
+
+One team published 60,000 files (306 MB stored) while another published one file twice a second. Each of three replicas reached the origin through a relay
+of 100 Mbit/s without delay. The versions alternated on a shared machine with a load of 35 to 70, so only the link-bound figures are reliable.
+
+| | Before, three runs | After, three runs |
+|---|---|---|
+| Slowest one-file publish, s | 24.9, 24.2, 24.2 | 0.76, 0.45, 0.33 |
+| The release until its confirmation, s; the link needs 24.5 | 30.9, 38.9, 32.9 | 34.6, 28.3, 27.7 |
+
+The copy's 8 parallel requests, its batches of 256 MiB and the threshold of 2 MiB come from arithmetic, not from a comparison. No link with a long round trip
+was measured.
+
 ## What remains
 
 - A replica's daily `gc` deletes the copies of an import that has run for more than its grace period. They are fetched again after the commit.
