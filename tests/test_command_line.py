@@ -112,3 +112,9 @@ def test_unquoted_version_in_a_file_keeps_its_spelling(cluster, tmp_path, text):
     (tmp_path / "mount.toml").write_bytes(text.encode())
     mount = cluster.start_mount("--config", tmp_path / "mount.toml")
     assert (mount.path / "app/version").read_text() == "1.10"
+
+
+@pytest.mark.parametrize("command", ["init", "origin", "replica", "proxy"])
+def test_url_is_not_taken_as_a_directory(command, tmp_path):
+    result = run_zenith(command, "s3://bucket", cwd=tmp_path, expected_exit_code=2)
+    assert "expected a local directory" in result.stderr

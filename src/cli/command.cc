@@ -55,6 +55,15 @@ Option& Option::RejectEmptyValue() {
   return *this;
 }
 
+Option& Option::RejectUrl() {
+  store = [store_value = store](const std::string& text) {
+    const size_t scheme_end = text.find("://");
+    if (scheme_end == std::string::npos || text.find('/') < scheme_end) return store_value(text);
+    return InvalidArgumentError("{} is a URL; expected a local directory", Quote(text));
+  };
+  return *this;
+}
+
 std::string Option::GetUsage() const {
   return names + (is_flag || IsPositional() ? "" : " " + value_name) + (is_repeatable ? "..." : "");
 }

@@ -39,6 +39,8 @@ struct Option {
   }
   // For an optional value, whose absence an unset shell variable must not imitate.
   Option& RejectEmptyValue();
+  // For a directory that the command creates, which would otherwise become "./s3:/bucket".
+  Option& RejectUrl();
   // Names the value in help text, such as "URL" or "FILE".
   Option& SetValueName(std::string name) {
     value_name = std::move(name);

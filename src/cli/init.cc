@@ -31,6 +31,7 @@ const CommandRegistration kRegistration(
     "init", "Create an empty repository and its keys", [](Command& command) {
       auto options = std::make_shared<InitializeOptions>();
       command.AddOption("ORIGIN_DIR", options->directory, "Directory of the new repository")
+          .RejectUrl()
           .SetRequired();
       command.AddOption("--name", options->repository_name, "Name of the repository")
           .SetValueName("NAME")

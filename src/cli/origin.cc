@@ -36,7 +36,9 @@ Status RunOrigin(OriginCommandOptions options) {
 void DefineOriginCommand(Command& command) {
   auto options = std::make_shared<OriginCommandOptions>();
   OriginOptions& server = options->server;
-  command.AddOption("ORIGIN_DIR", server.directory, "Directory of the repository").SetRequired();
+  command.AddOption("ORIGIN_DIR", server.directory, "Directory of the repository")
+      .RejectUrl()
+      .SetRequired();
   AddListenOption(command, server.listen_address);
   command
       .AddOption("--key", server.signing_key_paths,

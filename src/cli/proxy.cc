@@ -25,6 +25,7 @@ void DefineProxy(Command& command) {
   command
       .AddOption("CACHE_DIR", options->cache_directory,
                  "Directory of the cache; created if missing")
+      .RejectUrl()
       .SetRequired();
   AddListenOption(command, options->listen_address);
   AddUrlListOption(command, "--allow", options->allowed_upstreams,

@@ -47,6 +47,7 @@ Status RunReplica(ReplicaOptions options, const KeyPaths& paths) {
 void DefineReplicaCommand(Command& command) {
   auto options = std::make_shared<ReplicaOptions>();
   command.AddOption("REPLICA_DIR", options->directory, "Directory of the copy; created if absent")
+      .RejectUrl()
       .SetRequired();
   AddListenOption(command, options->listen_address);
   auto paths = std::make_shared<KeyPaths>();
