@@ -5,6 +5,7 @@
 #include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "cli/repository_options.h"
+#include "cli/status_lag.h"
 #include "cli/status_text.h"
 #include "cli/status_wait.h"
 #include "fetch/server_status.h"
@@ -90,9 +91,10 @@ Status WaitForServers(const StatusOptions& options) {
 }
 
 Status ShowServerStatuses(const StatusOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(
-      const std::vector<nlohmann::json> statuses,
-      FetchServerStatuses(ListUrls(options), options.timeout.value_or(kDefaultRequestTimeout)));
+  const Duration timeout = options.timeout.value_or(kDefaultRequestTimeout);
+  ZENITH_ASSIGN_OR_RETURN(std::vector<nlohmann::json> statuses,
+                          FetchServerStatuses(ListUrls(options), timeout));
+  SubtractSkippedRevisions(statuses, timeout);
   const auto failed = std::ranges::find_if(
       statuses, [](const nlohmann::json& status) { return status.contains("error"); });
   if (statuses.size() != 1) {

@@ -1,0 +1,19 @@
+"""The column LAG of `zenith status`."""
+
+import json
+
+from harness import run_zenith
+from harness.replication import create_origin, publish
+
+
+def test_lag_omits_the_numbers_that_a_recovery_skips(cluster):
+    old_origin = cluster.start_origin(replica_count=1)
+    first_revision = publish(cluster, "first")
+    old_origin.kill()
+    cluster.origin = create_origin(cluster, cluster.replicas, "new-origin").start()
+    for name in ("second", "third"):  # The replica does not know the new URL.
+        cluster.run_publisher_command("publish", "--symlink", f"{name}=first",
+                                      "--confirm-timeout=1s", expected_exit_code=3)
+    assert cluster.origin.get_revision() > first_revision + 2
+    output = run_zenith("status", cluster.origin.url, cluster.replicas[0].url, "--json").stdout
+    assert [server["lag"] for server in json.loads(output)["servers"]] == [0, 2]
