@@ -94,3 +94,13 @@ def test_transaction_follows_variant_links_and_publishes_them_unexpanded(cluster
     assert tree[b"./moved"][-1] == tree[b"./copy/bin"][-1] == TARGET.encode()
     assert tree[b"./driver"][-1] == b"$(DRIVER)/lib"
     assert not any(b"$" in path for path in tree)
+
+
+def test_cat_through_a_mount_point_resolves_links_as_the_mount_does(cluster):
+    mount = cluster.start_mount("--variant=ARCH=arm")
+    links = {"inside": mount.path / "sw/v1/bin", "outside": Path(f"{mount.path}sw/v1/bin")}
+    cluster.publish(links, "links")
+    for path in ("sw/v1/bin/tool", "links/inside/tool", "links/inside/../../arm/bin/tool"):
+        assert run_zenith("cat", mount.path, path).stdout == "arm"
+    result = run_zenith("cat", mount.path, "links/outside/tool", expected_exit_code=1)
+    assert "leads out of the repository" in result.stderr

@@ -6,6 +6,17 @@
 #include "worker/job/mounted_path.h"
 
 namespace zenith {
+namespace {
+
+// A SymlinkMapper that resolves a target as the mount does.
+std::optional<std::string> MapMountedTarget(const MountedPath& mounted, const std::string& stored) {
+  std::string target = mounted.variants.ExpandTarget(stored);
+  if (!target.starts_with('/')) return target;
+  if (!(target + '/').starts_with(mounted.mount_point + '/')) return std::nullopt;
+  return '/' + target.substr(mounted.mount_point.size());
+}
+
+}  // namespace
 
 bool IsLocalTarget(const std::string& target, bool has_trusted_key) {
   // If `has_trusted_key`, a bare name is a host even if a directory of that name exists.
@@ -43,8 +54,11 @@ StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& op
   if (!options.fetch.backup_proxy_urls.empty()) {
     fetch.backup_proxy_urls = options.fetch.backup_proxy_urls;
   }
-  return RepositoryBrowser::Open(
-      fetch, has_trusted_key ? options.trusted_root : mounted.options.trusted_root);
+  const PublicKey& trusted_root =
+      has_trusted_key ? options.trusted_root : mounted.options.trusted_root;
+  ZENITH_ASSIGN_OR_RETURN(auto browser, RepositoryBrowser::Open(fetch, trusted_root));
+  browser->set_symlink_mapper(std::bind_front(MapMountedTarget, mounted));
+  return browser;
 }
 
 void AddRevisionOptions(Command& command, BrowseOptions& options) {

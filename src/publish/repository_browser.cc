@@ -16,6 +16,11 @@ void PushComponents(std::string_view path, std::vector<std::string>& names) {
   names.insert(names.end(), components.rbegin(), components.rend());
 }
 
+std::optional<std::string> KeepRelativeTarget(const std::string& target) {
+  if (target.starts_with('/')) return std::nullopt;
+  return target;
+}
+
 }  // namespace
 
 RepositoryBrowser::RepositoryBrowser(std::unique_ptr<Fetcher> fetcher, Manifest manifest)
@@ -57,7 +62,9 @@ StatusOr<EntryPtr> RepositoryBrowser::LoadRevisionRoot(uint64_t revision) const 
 
 StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& root,
                                    std::string_view path, bool follow_last,
-                                   std::vector<TreePath>* used_paths) {
+                                   std::vector<TreePath>* used_paths,
+                                   const SymlinkMapper& map_symlink) {
+  const SymlinkMapper map_target = map_symlink ? map_symlink : KeepRelativeTarget;
   std::vector<EntryPtr> ancestors = {root};
   const auto record_path = [&](const EntryPtr& link) {
     if (used_paths == nullptr) return;
@@ -85,7 +92,7 @@ StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& roo
     if (child == nullptr) return NotFoundError("{}: no such file or directory", Quote(path));
     if (!child->is_symlink() || (names.empty() && !follow_last)) {
       ancestors.push_back(std::move(child));
-    } else if (child->symlink_target.starts_with('/')) {
+    } else if (const auto target = map_target(child->symlink_target); !target) {
       return NotFoundError("{} leads out of the repository, to {}", Quote(path),
                            Quote(child->symlink_target));
     } else if (++symlink_count > publish_tuning::kMaxSymlinkCount) {
@@ -93,7 +100,8 @@ StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& roo
                            publish_tuning::kMaxSymlinkCount);
     } else {
       record_path(child);
-      PushComponents(child->symlink_target, names);
+      if (target->starts_with('/')) ancestors.resize(1);
+      PushComponents(*target, names);
     }
   }
   record_path(nullptr);

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -13,12 +14,18 @@
 
 namespace zenith {
 
-// Looks up `path` as a file system would: it follows relative symlinks, the last component only if
+// Returns the target to follow in place of a stored one. An absolute result starts at the root
+// of the tree, and nullopt leaves the tree.
+using SymlinkMapper = std::function<std::optional<std::string>(const std::string& target)>;
+
+// Looks up `path` as a file system would: it follows symlinks, the last component only if
 // `follow_last` is set. A symlink that leaves the tree is an error, and so is an absent path.
 // `used_paths`, unless null, receives the path of each followed symlink, and that of the result.
+// Without `map_symlink`, every absolute target leaves the tree.
 StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& root,
                                    std::string_view path, bool follow_last,
-                                   std::vector<TreePath>* used_paths = nullptr);
+                                   std::vector<TreePath>* used_paths = nullptr,
+                                   const SymlinkMapper& map_symlink = nullptr);
 
 // Verified access to the retained revisions of a repository, without a mount or a disk cache. It
 // keeps the manifest that was current when it was opened. Thread-safe.
@@ -31,6 +38,8 @@ class RepositoryBrowser {
   const TreeReader& reader() const { return reader_; }
   Fetcher& fetcher() const { return *fetcher_; }
   StatusOr<RevisionIndex> OpenRevisionIndex() const;
+  // For ResolvePath. Not thread-safe.
+  void set_symlink_mapper(SymlinkMapper mapper) { map_symlink_ = std::move(mapper); }
 
   // `name` is a revision number or a tag. Nullopt is the current revision.
   StatusOr<uint64_t> ResolveRevision(const std::optional<std::string>& name) const;
@@ -39,7 +48,7 @@ class RepositoryBrowser {
 
   StatusOr<EntryPtr> ResolvePath(const EntryPtr& root, std::string_view path,
                                  bool follow_last) const {
-    return ResolveTreePath(reader_, root, path, follow_last);
+    return ResolveTreePath(reader_, root, path, follow_last, nullptr, map_symlink_);
   }
 
   // Passes the content of the files at `paths` to `write`, in order, up to the first error.
@@ -52,6 +61,7 @@ class RepositoryBrowser {
   const std::unique_ptr<Fetcher> fetcher_;
   const Manifest manifest_;
   const TreeReader reader_;
+  SymlinkMapper map_symlink_;
 };
 
 }  // namespace zenith
