@@ -236,6 +236,13 @@ def test_image_that_needs_os_features_ranks_last(cluster, tmp_path):
     assert publish_and_list(cluster, layout) == ["ordinary"]
 
 
+def test_first_of_two_manifests_for_one_platform_is_selected(cluster, tmp_path):
+    layout = tmp_path / "layout"
+    manifests = [write_manifest(layout, [{name: "1"}]) for name in ("gzip", "zstd")]
+    write_index(layout, {"v1": write_blob(layout, "index.v1+json", {"manifests": manifests})})
+    assert publish_and_list(cluster, layout) == ["gzip"]
+
+
 def test_options_select_among_images_and_platforms(cluster, tmp_path):
     layout = tmp_path / "layout"
     manifests = [

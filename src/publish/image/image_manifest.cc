@@ -118,6 +118,7 @@ StatusOr<std::vector<ImageManifest>> ListOciImages(FileFinder find_file) {
       image.status = document.status();
       images.push_back(std::move(image));
     } else if (!document->contains("config")) {
+      if (index > 0) image.index_path = *path;
       for (const Json& descriptor : document->at("manifests")) {
         if (!HasImageMediaType(descriptor)) continue;
         documents.push_back(

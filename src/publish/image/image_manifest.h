@@ -24,6 +24,8 @@ struct ImageManifest {
   Platform config_platform;  // As the image's configuration states it.
   // The index lists os.features for it, as for a conversion that needs a special snapshotter.
   bool needs_os_features = false;
+  // The nested index that lists it, which holds variants of one image. Empty for index.json.
+  std::string index_path;
   // Why the image cannot be read. It does not affect the other images of the source.
   Status status;
   std::string config_path;

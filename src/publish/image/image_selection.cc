@@ -43,6 +43,17 @@ bool HaveSameNames(const std::vector<ImageManifest>& images) {
       images, [&](const ImageManifest& image) { return image.names == images.front().names; });
 }
 
+// True if `images` are encodings of one image for one platform, such as gzip and zstd. The OCI
+// specification then selects the first.
+bool AreAlternatives(const std::vector<ImageManifest>& images) {
+  return std::ranges::all_of(images, [&](const ImageManifest& image) {
+    const ImageManifest& first = images.front();
+    return !image.index_path.empty() && image.index_path == first.index_path &&
+           image.names == first.names && !image.platform.architecture.empty() &&
+           image.platform.ToString() == first.platform.ToString();
+  });
+}
+
 std::string DescribeImages(const std::vector<ImageManifest>& images) {
   std::set<std::string> descriptions;
   for (const ImageManifest& image : images) {
@@ -70,6 +81,7 @@ StatusOr<ImageManifest> SelectImage(std::vector<ImageManifest> images,
   if (HaveSameNames(images)) {
     KeepHighestRank(images, [](const auto& image) { return image.needs_os_features ? 1 : 2; });
   }
+  if (images.size() > 1 && AreAlternatives(images)) images.resize(1);
   for (const ImageManifest& image : images) ZENITH_RETURN_IF_ERROR(image.status);
   if (images.size() != 1) {
     return InvalidArgumentError(
