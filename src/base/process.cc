@@ -27,6 +27,9 @@ int ExecuteInChild(const std::vector<char*>& arguments, const SpawnOptions& opti
     close_range(STDERR_FILENO + 1, error_descriptor - 1, 0);
     close_range(error_descriptor + 1, ~0U, 0);
   }
+  if (options.output_descriptor >= 0 && dup2(options.output_descriptor, STDOUT_FILENO) < 0) {
+    return errno;
+  }
   execvp(arguments.front(), arguments.data());
   return errno;
 }

@@ -20,6 +20,8 @@ struct SpawnOptions {
   // If not negative, the child is detached: it starts a new session, writes standard output and
   // standard error to this descriptor, reads /dev/null and inherits no other descriptor.
   int detached_output_descriptor = -1;
+  // If not negative, the standard output of a child that is not detached.
+  int output_descriptor = -1;
 };
 
 // Returns the null-terminated array that exec expects. It points into `arguments`.

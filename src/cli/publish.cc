@@ -2,6 +2,8 @@
 #include <memory>
 
 #include "cli/publish_runner.h"
+#include "publish/image/registry_image.h"
+#include "publish/review/draft_store.h"
 
 namespace zenith {
 namespace {
@@ -10,6 +12,7 @@ struct PublishCommandOptions : PublishRunOptions {
   std::string source;
   std::optional<TreePath> path;
   bool overlay = false;
+  bool skips_unchanged_image = false;
   ImageOptions image;
 };
 
@@ -36,8 +39,36 @@ StatusOr<int> RunPublishCommand(PublishCommandOptions& options) {
   return RunPublish(options, main_change);
 }
 
+StatusOr<bool> HasProvenance(OriginClient& origin, const TreePath& path,
+                             const std::string& provenance) {
+  const DraftStore store(origin);
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root,
+                          store.reader().LoadRoot(origin.base_manifest().root));
+  ZENITH_ASSIGN_OR_RETURN(const TreePath file_path, ParseTreePath(kProvenancePath));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr file,
+                          store.reader().LookUpPath(root, JoinTreePaths(path, file_path)));
+  return file != nullptr && file->is_file() && file->content_hash == ComputeHash(provenance);
+}
+
+StatusOr<int> PublishRegistryImage(PublishCommandOptions& options, const TreePath& path) {
+  ZENITH_ASSIGN_OR_RETURN(const auto image,
+                          RegistryImage::Resolve(options.source, options.image.platform));
+  options.image.provenance = image->FormatProvenance();
+  if (options.skips_unchanged_image) {
+    ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
+    ZENITH_ASSIGN_OR_RETURN(const bool is_unchanged,
+                            HasProvenance(*origin, path, options.image.provenance));
+    if (is_unchanged) return PrintUnchangedResult(*origin, options.commit);
+  }
+  ZENITH_ASSIGN_OR_RETURN(options.source, image->DownloadLayout());
+  return RunPublishCommand(options);
+}
+
 Status ValidateOptions(const PublishCommandOptions& options) {
   ZENITH_RETURN_IF_ERROR(ValidateFilterOptions(options));
+  if (options.skips_unchanged_image && !IsRegistryReference(options.source)) {
+    return InvalidArgumentError("--if-changed needs a SOURCE of the form docker://IMAGE");
+  }
   if (!options.source.empty()) {
     return options.path ? OkStatus() : InvalidArgumentError("--path is required");
   }
@@ -51,14 +82,17 @@ void DefinePublishCommand(Command& command) {
   auto options = std::make_shared<PublishCommandOptions>();
   AddCommitOptions(command, options->commit);
   command.SetSynopsis("ORIGIN_URL SOURCE --path PATH --key FILE [OPTIONS]");
-  command.AddOption("SOURCE", options->source,
-                    "A directory, a tar archive, a container image, a file, or - for an archive on "
-                    "standard input");
+  command.AddOption(
+      "SOURCE", options->source,
+      "A directory, a tar archive, a container image, docker://IMAGE, a file, or - for "
+      "an archive on standard input");
   ReviewOptions& review = options->publish.review;
   command.AddParsedOption("--path", "PATH", options->path,
                           std::bind_front(&LossGuardOptions::ParseTargetPath, &review.guard),
                           "What SOURCE replaces; / is the whole tree");
   command.AddFlag("--overlay", options->overlay, "Keep the entries under --path that SOURCE lacks");
+  command.AddFlag("--if-changed", options->skips_unchanged_image,
+                  "Do nothing if --path holds the digest that docker://IMAGE has now");
   command.AddOption("--image", options->image.name, "The image to publish, if SOURCE has several")
       .SetValueName("NAME");
   command
@@ -80,7 +114,10 @@ void DefinePublishCommand(Command& command) {
   command.AddExample(
       "zenith publish http://origin:8000 --symlink sw/latest=v1 --key publisher.key");
   command.SetValidator([options] { return ValidateOptions(*options); });
-  command.SetActionWithExitCode([options] { return RunPublishCommand(*options); });
+  command.SetActionWithExitCode([options] {
+    if (!options->path || !IsRegistryReference(options->source)) return RunPublishCommand(*options);
+    return PublishRegistryImage(*options, *options->path);
+  });
 }
 
 const CommandRegistration kRegistration("publish",

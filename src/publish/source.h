@@ -111,6 +111,8 @@ struct SettingChoices {
   std::vector<std::string> omitted_names;
 };
 
+inline constexpr char kProvenancePath[] = ".singularity.d/registry-source";
+
 struct ImageOptions {
   bool SelectsImage() const { return !name.empty() || !platform.empty(); }
 
@@ -118,6 +120,7 @@ struct ImageOptions {
   std::string name;
   std::string platform;  // OS/ARCHITECTURE[/VARIANT].
   SettingChoices settings;
+  std::string provenance;  // If not empty, the content of the image's kProvenancePath.
 };
 
 // Opens a directory, a tar archive, a single file, or for "-" the tar archive on standard input.

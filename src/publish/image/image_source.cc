@@ -100,6 +100,9 @@ StatusOr<Image> LoadSelectedImage(FileFinder find_file, const ImageOptions& opti
     ZENITH_ASSIGN_OR_RETURN(Image image, LoadImage(find_file, manifest));
     ZENITH_ASSIGN_OR_RETURN(runtime_layer,
                             GenerateRuntimeLayer(image.execution_parameters, options.settings));
+    if (!options.provenance.empty()) {
+      runtime_layer.files.push_back({kProvenancePath, 0644, options.provenance});
+    }
     return image;
   } catch (const nlohmann::json::exception& error) {
     return InvalidArgumentError("malformed image metadata: {}", error.what());

@@ -1,0 +1,106 @@
+#include "publish/image/registry_image.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <ctime>
+#include <filesystem>
+
+#include "base/process.h"
+#include "base/text.h"
+#include "format/object_ref.h"
+#include "publish/image/platform.h"
+#include "publish/spool_file.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::string_view kScheme = "docker://";
+constexpr std::string_view kDirectoryPrefix = "zenith-pull-";
+// A younger directory may not have been locked yet.
+constexpr int kMinAbandonedSeconds = 60;
+constexpr uint64_t kMaxOutputBytes = 16 * kMiB;
+
+// Returns the standard output of skopeo. Its errors go to standard error.
+StatusOr<std::string> RunSkopeo(const std::vector<std::string>& arguments) {
+  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<File> output, CreateSpoolFile());
+  std::vector<std::string> command_line = {"skopeo"};
+  command_line.insert(command_line.end(), arguments.begin(), arguments.end());
+  const StatusOr<pid_t> pid =
+      SpawnProcess(command_line, {.output_descriptor = output->descriptor()});
+  if (!pid.ok())
+    return FailedPreconditionError("docker:// needs the program skopeo: {}", pid.status());
+  if (!WaitForSuccessfulExit(*pid))
+    return UnavailableError("skopeo {} has failed; nothing was changed", arguments.front());
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t size, output->GetSize());
+  if (size > kMaxOutputBytes)
+    return InvalidArgumentError("skopeo printed more than {} bytes", kMaxOutputBytes);
+  std::string text(size, '\0');
+  ZENITH_RETURN_IF_ERROR(output->ReadAt(0, text).status());
+  return text;
+}
+
+// Removes what this user's killed publishers have left.
+void RemoveAbandonedDirectories() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(GetSpoolDirectory(), error), end; entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path& path = entry->path();
+    struct stat attributes {};
+    if (!path.filename().string().starts_with(kDirectoryPrefix) ||
+        lstat(path.c_str(), &attributes) != 0 || attributes.st_mode != (S_IFDIR | 0700) ||
+        attributes.st_uid != geteuid() ||
+        attributes.st_mtime > std::time(nullptr) - kMinAbandonedSeconds) {
+      continue;
+    }
+    if (LockFile(path / "lock").ok()) std::filesystem::remove_all(path, error);
+  }
+}
+
+}  // namespace
+
+bool IsRegistryReference(std::string_view source) { return source.starts_with(kScheme); }
+
+StatusOr<std::unique_ptr<RegistryImage>> RegistryImage::Resolve(const std::string& reference,
+                                                                const std::string& platform) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string manifest, RunSkopeo({"inspect", "--raw", reference}));
+  std::unique_ptr<RegistryImage> image(new RegistryImage());
+  // The tag may move before the download.
+  const std::string name = reference.substr(0, reference.find_first_of(":@", reference.rfind('/')));
+  image->pinned_reference_ = fmt::format("{}@sha256:{}", name, ComputeHash(manifest).ToHex());
+  Platform parsed = Platform::Parse(platform.empty() ? "linux" : platform);
+  if (parsed.architecture.empty()) parsed.architecture = GetHostArchitecture();
+  image->platform_ = parsed.ToString();
+  return image;
+}
+
+RegistryImage::~RegistryImage() {
+  std::error_code ignored;
+  if (!directory_.empty()) std::filesystem::remove_all(directory_, ignored);
+}
+
+std::string RegistryImage::FormatProvenance() const {
+  return fmt::format("{} {}\n", pinned_reference_, platform_);
+}
+
+StatusOr<std::string> RegistryImage::DownloadLayout() {
+  RemoveAbandonedDirectories();
+  std::string directory = fmt::format("{}/{}XXXXXX", GetSpoolDirectory(), kDirectoryPrefix);
+  if (mkdtemp(directory.data()) == nullptr) {
+    return ErrnoError(errno, fmt::format("cannot create {} (set TMPDIR)", Quote(directory)));
+  }
+  directory_ = std::move(directory);
+  ZENITH_ASSIGN_OR_RETURN(lock_, LockFile(directory_ + "/lock"));
+  const Platform platform = Platform::Parse(platform_);
+  ZENITH_RETURN_IF_ERROR(
+      RunSkopeo({"copy", "--quiet", "--remove-signatures", "--retry-times=3",
+                 "--override-os=" + platform.os, "--override-arch=" + platform.architecture,
+                 "--override-variant=" + platform.variant, pinned_reference_,
+                 "oci:" + directory_ + "/layout:image"})
+          .status());
+  return directory_ + "/layout";
+}
+
+}  // namespace zenith

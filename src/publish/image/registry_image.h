@@ -1,0 +1,39 @@
+// Images in a registry. skopeo downloads them, so its credentials, mirrors and signature policy
+// apply. Calls block.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/file_system.h"
+
+namespace zenith {
+
+// True for "docker://IMAGE".
+bool IsRegistryReference(std::string_view source);
+
+class RegistryImage {
+ public:
+  // Asks the registry which digest `reference` has now. An empty `platform` is this machine's.
+  static StatusOr<std::unique_ptr<RegistryImage>> Resolve(const std::string& reference,
+                                                          const std::string& platform);
+  RegistryImage(const RegistryImage&) = delete;
+  RegistryImage& operator=(const RegistryImage&) = delete;
+  ~RegistryImage();
+
+  // Returns the line "docker://NAME@DIGEST PLATFORM".
+  std::string FormatProvenance() const;
+  // Returns the path of an OCI layout of that digest, which lasts as long as this object.
+  StatusOr<std::string> DownloadLayout();
+
+ private:
+  RegistryImage() = default;
+
+  std::string pinned_reference_;
+  std::string platform_;
+  std::string directory_;
+  FileDescriptor lock_;
+};
+
+}  // namespace zenith

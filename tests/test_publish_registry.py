@@ -1,0 +1,112 @@
+"""`publish docker://IMAGE`, against a static registry on loopback."""
+
+import fcntl
+import http.server
+import json
+import os
+import threading
+
+import pytest
+
+from harness.browsing import run_reader_command
+from test_publish_image import (
+    HOST_ARCHITECTURE, get_blob_path, get_refusal, list_paths, write_blob, write_manifest,
+)
+
+
+class Registry(http.server.ThreadingHTTPServer):
+    """Serves the blobs of `layout`, and `latest` for the tag of that name."""
+
+    def __init__(self, layout):
+        super().__init__(("127.0.0.1", 0), RegistryHandler)
+        self.layout = layout
+        self.latest = None
+        self.blob_request_count = 0
+        self.host = f"127.0.0.1:{self.server_port}"
+        self.image = f"docker://{self.host}/app"
+
+    def push_image(self, content):
+        manifests = [
+            {**write_manifest(self.layout, [{name: content}], architecture=name),
+             "platform": {"os": "linux", "architecture": name}}
+            for name in ("s390x", HOST_ARCHITECTURE)
+        ]
+        index = {"schemaVersion": 2, "manifests": manifests}
+        self.latest = write_blob(self.layout, "index.v1+json", index)["digest"]
+
+
+class RegistryHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        name = self.path.rpartition("/")[2].replace("latest", self.server.latest)
+        self.server.blob_request_count += "/blobs/" in self.path
+        path = self.server.layout / get_blob_path({"digest": name})
+        if name and not path.is_file():
+            return self.send_error(404)
+        body = path.read_bytes() if name else b"{}"
+        self.send_response(200)
+        if "/manifests/" in self.path:
+            kind = "index" if "manifests" in json.loads(body) else "manifest"
+            self.send_header("Content-Type", f"application/vnd.oci.image.{kind}.v1+json")
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *arguments):
+        pass
+
+
+@pytest.fixture
+def registry(cluster, tmp_path, monkeypatch):
+    cluster.start_origin()
+    with Registry(tmp_path / "layout") as server:
+        server.push_image("1")
+        configuration = tmp_path / ".config/containers/registries.conf"
+        configuration.parent.mkdir(parents=True)
+        configuration.write_text(f'[[registry]]\nlocation = "{server.host}"\ninsecure = true\n')
+        (tmp_path / "spool").mkdir()
+        monkeypatch.setenv("HOME", str(tmp_path))
+        monkeypatch.setenv("TMPDIR", str(tmp_path / "spool"))
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def read_file(cluster, path):
+    return run_reader_command(cluster, "cat", f"image/{path}").stdout
+
+
+def test_if_changed_follows_the_tag_and_the_platform(cluster, registry):
+    def publish_if_changed(*options):
+        registry.blob_request_count = 0
+        cluster.run_publisher_command("publish", registry.image + ":latest", "--path=image",
+                                      "--if-changed", *options)
+        return cluster.origin.get_revision()
+
+    assert publish_if_changed() == 1
+    assert read_file(cluster, ".singularity.d/registry-source") == (
+        f"{registry.image}@{registry.latest} linux/{HOST_ARCHITECTURE}\n")
+    assert publish_if_changed() == 1 and registry.blob_request_count == 0
+    registry.push_image("2")
+    assert publish_if_changed() == 2 and read_file(cluster, HOST_ARCHITECTURE) == "2"
+    assert publish_if_changed("--platform=linux/s390x") == 3
+    assert "s390x" in list_paths(cluster) and HOST_ARCHITECTURE not in list_paths(cluster)
+
+
+def test_failed_download_changes_nothing_and_leaves_no_files(cluster, registry, tmp_path):
+    assert "skopeo inspect has failed" in get_refusal(cluster, registry.image + ":absent")
+    message = get_refusal(cluster, registry.image, "--platform=linux/riscv64")
+    assert "skopeo copy has failed" in message
+    assert os.listdir(tmp_path / "spool") == []
+
+
+def test_only_abandoned_downloads_are_removed(cluster, registry, tmp_path):
+    abandoned, locked = (tmp_path / "spool" / f"zenith-pull-{name}" for name in ("a", "b"))
+    for directory in (abandoned, locked):
+        directory.mkdir(0o700)
+        (directory / "lock").touch()
+        os.utime(directory, (0, 0))
+    with open(locked / "lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        cluster.run_publisher_command("publish", f"{registry.image}@{registry.latest}",
+                                      "--path=image")
+    assert os.listdir(tmp_path / "spool") == [locked.name]
