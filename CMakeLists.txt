@@ -47,12 +47,14 @@ zenith_add_library(worker LAYERS trace fetch pin PUBLIC PkgConfig::fuse3
 zenith_add_library(cluster LAYERS http)
 zenith_add_library(origin LAYERS publish replica)
 zenith_add_library(transaction LAYERS publish worker)
+zenith_add_library(cvmfs LAYERS publish PRIVATE OpenSSL::Crypto)
 zenith_add_library(export LAYERS publish replica worker)
 
 # Subcommands register themselves, so their objects go straight into the executable.
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(zenith ${cli_sources})
-target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_transaction zenith_export zenith_proxy CLI11::CLI11)
+target_link_libraries(zenith PRIVATE zenith_cluster zenith_origin zenith_transaction zenith_export zenith_proxy
+  zenith_cvmfs CLI11::CLI11)
 # Without the definitions of its target, toml++ is header-only.
 target_include_directories(zenith SYSTEM PRIVATE
   $<TARGET_PROPERTY:tomlplusplus::tomlplusplus,INTERFACE_INCLUDE_DIRECTORIES>)

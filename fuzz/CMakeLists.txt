@@ -15,5 +15,8 @@ target_sources(read_protocol_fuzzer PRIVATE ../src/proxy/siblings/sibling_protoc
 target_link_libraries(peer_protocol_fuzzer PRIVATE zenith_fetch)
 target_sources(broker_protocol_fuzzer PRIVATE
   ../src/worker/privilege/broker_file_service.cc ../src/worker/privilege/broker_protocol.cc)
+target_sources(cvmfs_fuzzer PRIVATE ../src/cvmfs/attribute_list.cc ../src/cvmfs/content_hash.cc
+  ../src/cvmfs/inflater.cc ../src/cvmfs/signed_files.cc)
+target_link_libraries(cvmfs_fuzzer PRIVATE OpenSSL::Crypto ZLIB::ZLIB)
 target_sources(acl_fuzzer PRIVATE ../src/publish/access_acl.cc ../src/publish/nfs4_acl.cc)
 target_link_libraries(replication_fuzzer PRIVATE zenith_replication)

@@ -41,8 +41,8 @@ Option& AddCommitOptions(Command& command, CommitOptions& options,
   return key_option.SetValueName("FILE").SetRequired();
 }
 
-void AddReviewOptions(Command& command, ReviewOptions& options) {
-  GuardRuleSet& allowed_rules = options.guard.allowed_rules;
+void AddGuardOptions(Command& command, LossGuardOptions& options) {
+  GuardRuleSet& allowed_rules = options.allowed_rules;
   command
       .AddCustomOption(
           "--allow", "RULE", "Allow what this rule refuses. A refusal names its rules",
@@ -55,6 +55,10 @@ void AddReviewOptions(Command& command, ReviewOptions& options) {
     if (*is_forced) allowed_rules = GuardRuleSet::MakeAll();
     return status;
   };
+}
+
+void AddReviewOptions(Command& command, ReviewOptions& options) {
+  AddGuardOptions(command, options.guard);
   const auto parse_message = [](const std::string& text) -> StatusOr<std::string> {
     if (text.size() <= kMaxRevisionMessageBytes) return text;
     return InvalidArgumentError("the message has {} bytes; the limit is {}", text.size(),

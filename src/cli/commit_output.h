@@ -26,7 +26,9 @@ void AddOriginTrustOptions(Command& command, OriginTrustOptions& options);
 Option& AddCommitOptions(Command& command, CommitOptions& options,
                          const std::string& key_description = "Private key of a publisher");
 
-// Adds --allow, --force and --message, for a command that changes the tree.
+// Adds --allow and --force.
+void AddGuardOptions(Command& command, LossGuardOptions& options);
+// Adds those and --message, for a command that changes the tree.
 void AddReviewOptions(Command& command, ReviewOptions& options);
 
 // Loads the key and begins a session that will write `paths`. Calls IgnoreOutputErrors, except for

@@ -34,8 +34,10 @@ def describe_published_tree(cluster, path):
         return json.loads(run_reader_command(cluster, "ls", "--json", *arguments).stdout)
 
     parent, name = os.path.split(path)
-    (top,) = (record for record in list_records(parent or "/") if record["name"] == name)
-    description = {b".": describe_record(top)}
+    description = {}
+    if name:  # No listing has the root's own record.
+        (top,) = (record for record in list_records(parent or "/") if record["name"] == name)
+        description[b"."] = describe_record(top)
     for record in list_records(path, "--recursive"):
         description[b"./" + get_bytes(record, "name")] = describe_record(record)
     return description

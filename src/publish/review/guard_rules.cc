@@ -33,6 +33,7 @@ constexpr auto kRules = std::to_array<NamedRule>({
     {kWhiteoutFile, "whiteout-file"},
     {kPrivateTop, "private-top"},
     {kPurgedContent, "purged-content"},
+    {kUnsupportedEntry, "unsupported-entry"},
     {kDiscardWork, "discard-work"},
     {kRepeatWork, "repeat-work"},
     {kRebaseOverwrite, "rebase-overwrite"},

@@ -25,6 +25,7 @@ enum class GuardRule : uint8_t {
   kWhiteoutFile,
   kPrivateTop,
   kPurgedContent,
+  kUnsupportedEntry,
   kDiscardWork,
   kRepeatWork,
   kRebaseOverwrite,

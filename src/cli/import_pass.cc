@@ -1,0 +1,211 @@
+#include "cli/import_pass.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/text.h"
+#include "cli/mount_arguments.h"
+#include "cvmfs/checkpoint_planner.h"
+#include "cvmfs/import_plan.h"
+#include "publish/applied_record.h"
+
+namespace zenith::cvmfs {
+namespace {
+
+class ImportPass {
+ public:
+  ImportPass(const ImportOptions& options, const ObjectClient& client)
+      : options_(options), client_(client), cache_(client, options.connection_count) {}
+
+  StatusOr<ImportResult> Run(bool repeats_last_commit) {
+    ZENITH_ASSIGN_OR_RETURN(const RepositoryManifest manifest, client_.FetchVerifiedManifest());
+    ZENITH_RETURN_IF_ERROR(CheckName(manifest.name));
+    ImportPlan plan;
+    std::optional<ImportBase> last_import;
+    ZENITH_RETURN_IF_ERROR(
+        ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
+          ZENITH_ASSIGN_OR_RETURN(
+              plan, PlanImport(cache_, manifest, store, base, options_.path, options_.has_tags));
+          if (!plan.steps.empty() || !base.source || !repeats_last_commit) return OkStatus();
+          fmt::print(stderr, "revision {} of {} is imported already{}\n", base.source->revision,
+                     Quote(manifest.name),
+                     base.source->revision > manifest.revision
+                         ? fmt::format(", and the server has only {}", manifest.revision)
+                         : "");
+          if (base.record.revision == store.origin().base_manifest().revision) last_import = base;
+          return OkStatus();
+        }));
+    if (last_import) ZENITH_RETURN_IF_ERROR(RepeatCommit(*last_import));
+    for (const ImportStep& step : plan.steps) ZENITH_RETURN_IF_ERROR(ImportRevision(step));
+    ZENITH_RETURN_IF_ERROR(CommitTags(plan.tag_operations));
+    return ImportResult{exit_code_, std::move(plan.problems)};
+  }
+
+ private:
+  // One master key signs many repositories.
+  Status CheckName(const std::string& name) const {
+    std::vector<std::string_view> parts = SplitText(options_.client.url, '/');
+    std::erase(parts, "");
+    if (parts.size() < 4 || parts[parts.size() - 2] != "cvmfs" || name == parts.back() ||
+        name.starts_with(std::string(parts.back()) + '.')) {
+      return OkStatus();
+    }
+    return FailedPreconditionError("{} serves the repository {}", options_.client.url, Quote(name));
+  }
+
+  Status ReadRepository(
+      absl::FunctionRef<Status(const DraftStore&, const ImportBase&)> read) const {
+    ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options_.run.commit, {options_.path}));
+    ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, GetGuard().absolute_paths));
+    const DraftStore store(*origin);
+    ZENITH_ASSIGN_OR_RETURN(const ImportBase base, ImportBase::Load(store, options_.path));
+    return read(store, base);
+  }
+
+  const LossGuardOptions& GetGuard() const { return options_.run.publish.review.guard; }
+
+  Status CheckBase(const ImportBase& base, const SourceRevision& source) const {
+    if (base.source && base.source->revision >= source.revision) {
+      return AbortedError("conflict: another import has committed revision {}",
+                          base.source->revision);
+    }
+    if (!base.changed_path || GetGuard().Allows(GuardRule::kOverwrite)) return OkStatus();
+    return FailedPreconditionError(
+        "the import would overwrite {}, which another command has changed (rule {}); if that is "
+        "intended, add {}",
+        Quote(FormatTreePath(*base.changed_path)), GetRuleName(GuardRule::kOverwrite),
+        FormatAllowOption(GuardRule::kOverwrite));
+  }
+
+  Status HandleDefect(const std::string& path, const std::string& defect) {
+    constexpr GuardRule kRule = GuardRule::kUnsupportedEntry;
+    if (!GetGuard().Allows(kRule)) {
+      return FailedPreconditionError(
+          "{} is {}, which cannot be imported (rule {}); to omit such entries, add {}", Quote(path),
+          defect, GetRuleName(kRule), FormatAllowOption(kRule));
+    }
+    // Each source is walked several times.
+    if (omitted_path_hashes_.insert(ComputeHash(path).GetPrefix()).second) {
+      fmt::print(stderr, "warning: omitting {}, which is {}\n", Quote(path), defect);
+    }
+    return OkStatus();
+  }
+
+  StatusOr<SourceContext> MakeContext(const DraftStore& store, const SourceRevision& source) {
+    ZENITH_ASSIGN_OR_RETURN(ImportBase base, ImportBase::Load(store, options_.path));
+    ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
+    return SourceContext{cache_, store.reader(), std::move(base),
+                         std::bind_front(&ImportPass::HandleDefect, this)};
+  }
+
+  PublishRunOptions MakeRunOptions() const {
+    PublishRunOptions run = options_.run;
+    run.commit.client.publish_id =
+        GetPublishIdPrefix(options_.path) + EncodeHex(GenerateRandomBytes(16));
+    // The source is signed and complete, and public already.
+    run.publish.review.guard.allowed_rules = GuardRuleSet::MakeAll();
+    run.publish.filter.keeps_modes = true;
+    run.publish.move_tags = true;
+    return run;
+  }
+
+  Status PublishChange(PublishRunOptions run, const PathChange& change) {
+    ZENITH_ASSIGN_OR_RETURN(exit_code_, RunPublish(run, change));
+    return OkStatus();
+  }
+
+  Status WriteCheckpoint(const SourceRevision& source, const std::vector<NestedCatalog>& catalogs) {
+    fmt::print(stderr, "checkpoint: {} nested catalogs up to {}\n", catalogs.size(),
+               Quote(catalogs.back().path));
+    PublishRunOptions run = MakeRunOptions();
+    run.publish.start_packs.is_disabled = true;
+    const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
+      ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
+      return OpenCheckpointSource(std::move(context), catalogs);
+    };
+    return PublishChange(std::move(run),
+                         {.type = PathChange::Type::kOverlay,
+                          .path = JoinTreePaths(options_.path, TreePath{kCheckpointDirectory}),
+                          .open_source = open_source});
+  }
+
+  Status ImportRevision(const ImportStep& step) {
+    const SourceRevision& source = step.source;
+    fmt::print(stderr, "importing revision {} of {}\n", source.revision,
+               Quote(source.repository_name));
+    std::optional<CatalogRef> old_root;
+    std::set<std::string> stored_names;
+    ZENITH_RETURN_IF_ERROR(
+        ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
+          ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
+          if (base.source) old_root = {base.source->root_catalog};
+          if (!IsDirectory(base.checkpoints.get())) return OkStatus();
+          return store.reader().ListDirectory(*base.checkpoints, 0, [&](const Entry& entry) {
+            return stored_names.insert(entry.name).second;
+          });
+        }));
+    ZENITH_RETURN_IF_ERROR(WriteCheckpoints(
+        cache_, {source.root_catalog}, old_root, stored_names,
+        options_.run.commit.client.dry_run ? UINT64_MAX : options_.checkpoint_bytes,
+        std::bind_front(&ImportPass::WriteCheckpoint, this, source)));
+    PublishRunOptions run = MakeRunOptions();
+    run.publish.tags = step.tags;
+    run.publish.tags.push_back(GetImportTag(options_.path));
+    run.publish.review.message = source.FormatMessage();
+    const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
+      ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
+      return OpenRevisionSource(std::move(context), {source.root_catalog});
+    };
+    return PublishChange(std::move(run), {.path = options_.path, .open_source = open_source});
+  }
+
+  // The origin recognizes the publish id and the operations, and reads none of their content.
+  Status RepeatCommit(const ImportBase& base) {
+    CommitOptions commit = options_.run.commit;
+    commit.client.publish_id = base.record.publish_id;
+    ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit, {options_.path}));
+    ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(*origin, origin->base_manifest()));
+    if (!record) return OkStatus();  // Another publisher made it.
+    const DraftStore store(*origin);
+    ZENITH_ASSIGN_OR_RETURN(
+        const auto index,
+        RevisionIndex::Open(store.reader(), origin->base_manifest().revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(*record));
+    PublishRunOptions run = MakeRunOptions();
+    run.commit = commit;
+    for (const RecordedOperation& operation : log.operations) {
+      if (operation.type == Operation::Type::kSetTag) run.publish.tags.push_back(operation.tag);
+    }
+    const auto open_source = [&](const DraftStore& draft) -> StatusOr<std::unique_ptr<Source>> {
+      return OpenRevisionSource({cache_, draft.reader(), base, [](auto&...) { return OkStatus(); }},
+                                {base.source->root_catalog});
+    };
+    return PublishChange(std::move(run), {.path = options_.path, .open_source = open_source});
+  }
+
+  Status CommitTags(std::span<const Operation> operations) {
+    while (!operations.empty()) {
+      const auto batch = operations.first(std::min(operations.size(), kMaxOperationCount));
+      operations = operations.subspan(batch.size());
+      const CommitOptions commit = MakeRunOptions().commit;
+      ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit));
+      ZENITH_ASSIGN_OR_RETURN(exit_code_,
+                              CommitAndPrint(*origin, {batch.begin(), batch.end()}, commit.json));
+    }
+    return OkStatus();
+  }
+
+  const ImportOptions& options_;
+  const ObjectClient& client_;
+  ObjectCache cache_;
+  absl::flat_hash_set<uint64_t> omitted_path_hashes_;
+  int exit_code_ = 0;
+};
+
+}  // namespace
+
+StatusOr<ImportResult> RunImportPass(const ImportOptions& options, const ObjectClient& client,
+                                     bool repeats_last_commit) {
+  return ImportPass(options, client).Run(repeats_last_commit);
+}
+
+}  // namespace zenith::cvmfs

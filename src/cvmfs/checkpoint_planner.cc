@@ -1,0 +1,100 @@
+#include "cvmfs/checkpoint_planner.h"
+
+#include "base/text.h"
+
+namespace zenith::cvmfs {
+namespace {
+
+// With the default size, a checkpoint has at most a million entries and 4,096 catalogs.
+constexpr double kEntryWeightBytes = 8 * kKiB;
+constexpr double kCatalogWeightBytes = 2 * kMiB;
+constexpr size_t kPrefetchedCatalogCount = 32;
+constexpr int kMaxNestingDepth = 256;
+
+struct ChangedCatalog : NestedCatalog {
+  std::optional<CatalogRef> old_ref;
+};
+
+class CheckpointPlanner {
+ public:
+  CheckpointPlanner(ObjectCache& cache, const std::set<std::string>& stored_names,
+                    uint64_t checkpoint_bytes, const CheckpointWriter& write)
+      : cache_(cache),
+        stored_names_(stored_names),
+        checkpoint_bytes_(static_cast<double>(checkpoint_bytes)),
+        write_(write) {}
+
+  Status VisitCatalog(const ChangedCatalog& changed, int depth) {
+    if (depth > kMaxNestingDepth) {
+      return InvalidArgumentError("catalogs nest more than {} levels deep", kMaxNestingDepth);
+    }
+    RequestCatalogs(changed);
+    ZENITH_ASSIGN_OR_RETURN(const auto catalog, Catalog::Open(cache_, changed.ref));
+    ZENITH_ASSIGN_OR_RETURN(const auto children, ListChangedChildren(*catalog, changed));
+    for (size_t index = 0, requested_count = 0; index < children.size(); ++index) {
+      while (requested_count < std::min(index + kPrefetchedCatalogCount, children.size())) {
+        RequestCatalogs(children[requested_count++]);
+      }
+      ZENITH_RETURN_IF_ERROR(VisitCatalog(children[index], depth + 1));
+    }
+    // A changed catalog takes its unchanged files from its predecessor, in the final commit.
+    if (depth == 0 || changed.old_ref) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const SubtreeCounts counts, catalog->CountEntries());
+    while (!pending_.empty() && pending_.back().path.starts_with(changed.path + '/')) {
+      pending_.pop_back();
+    }
+    pending_.push_back({changed.path, changed.ref});
+    pending_bytes_ += kCatalogWeightBytes + static_cast<double>(counts.byte_count) +
+                      kEntryWeightBytes * static_cast<double>(counts.entry_count);
+    if (pending_bytes_ < checkpoint_bytes_) return OkStatus();
+    pending_bytes_ = 0;
+    return write_(std::exchange(pending_, {}));
+  }
+
+ private:
+  void RequestCatalogs(const ChangedCatalog& changed) {
+    for (const std::optional<CatalogRef>& ref : {std::optional(changed.ref), changed.old_ref}) {
+      if (ref) cache_.RequestDatabase(ref->GetObjectName(), ref->stored_size);
+    }
+  }
+
+  StatusOr<std::vector<ChangedCatalog>> ListChangedChildren(const Catalog& catalog,
+                                                            const ChangedCatalog& parent) {
+    std::shared_ptr<const Catalog> old_catalog;
+    if (parent.old_ref) {
+      ZENITH_ASSIGN_OR_RETURN(old_catalog, OpenOldCatalog(cache_, *parent.old_ref));
+    }
+    std::vector<ChangedCatalog> children;
+    for (const auto& [path, ref] : catalog.nested_catalogs()) {
+      ChangedCatalog child{{path, ref}};
+      if (old_catalog != nullptr && old_catalog->nested_catalogs().contains(path)) {
+        child.old_ref = old_catalog->nested_catalogs().at(path);
+      }
+      const bool is_unchanged = child.old_ref && child.old_ref->hash == ref.hash;
+      // The hidden directory of snapshots is a nested catalog too.
+      if (is_unchanged || path == "/.cvmfs" || stored_names_.contains(ref.hash.ToString()))
+        continue;
+      children.push_back(std::move(child));
+    }
+    return children;
+  }
+
+  ObjectCache& cache_;
+  const std::set<std::string>& stored_names_;
+  const double checkpoint_bytes_;
+  const CheckpointWriter& write_;
+  std::vector<NestedCatalog> pending_;  // None lies below another.
+  double pending_bytes_ = 0;
+};
+
+}  // namespace
+
+Status WriteCheckpoints(ObjectCache& cache, const CatalogRef& root,
+                        const std::optional<CatalogRef>& old_root,
+                        const std::set<std::string>& stored_names, uint64_t checkpoint_bytes,
+                        const CheckpointWriter& write) {
+  return CheckpointPlanner(cache, stored_names, checkpoint_bytes, write)
+      .VisitCatalog({{"", root}, old_root}, /*depth=*/0);
+}
+
+}  // namespace zenith::cvmfs
