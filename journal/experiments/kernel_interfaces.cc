@@ -797,7 +797,11 @@ void PlanTasks() {
       bool is_predicted =
           ranges::any_of(GetExtents(b), [](Extent& e) { return is_selected[e.node]; });
       if (!size || size >= task_size || is_predicted != tasks.back().is_predicted) {
-        tasks.emplace_back(p, b, b, is_predicted);
+        Task& task = tasks.emplace_back();
+        task.package = p;
+        task.first_block = b;
+        task.end_block = b;
+        task.is_predicted = is_predicted;
         size = 0;
       }
       block_tasks.push_back(tasks.size() - 1);

@@ -16,10 +16,7 @@ from harness.third_party import run_nginx, run_nginx_cache
 from history.conftest import start_relay  # noqa: F401
 from history.test_freshness import ManifestCache
 from test_purge_at_sites import CONTENT
-from test_replay_counts import (
-    BLOCK_BYTES, INITIAL_WASTE_BYTES, LAN_BYTES, UNUSED_BLOCK_COUNT, check_files, format_reads,
-    generate_content, publish_with_profile,
-)
+from test_replay_counts import format_reads, generate_content
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 

@@ -126,8 +126,9 @@ class PreloaderTest : public testing::Test {
   // Returns the directory that holds `path`.
   PrefetchDirectoryPtr GetDirectory(const std::string& path) {
     const std::string parent = std::filesystem::path(path).parent_path();
-    return directories_.try_emplace(parent, new PrefetchDirectory{parent, UINT32_MAX})
-        .first->second;
+    const auto directory =
+        std::make_shared<const PrefetchDirectory>(PrefetchDirectory{parent, UINT32_MAX});
+    return directories_.try_emplace(parent, directory).first->second;
   }
 
   Status RunBatch(std::vector<PrefetchStep> steps) {

@@ -1,7 +1,6 @@
 #include "worker/prefetch/trace/trace_replay.h"
 
 #include <bit>
-#include <ranges>
 
 #include "worker/prefetch/tuning.h"
 
@@ -305,8 +304,10 @@ std::vector<TraceReplay::Cursor> TraceReplay::RankPackages() const {
       packages.emplace_back(urgency * (1 + kPackageEntryBytes / cost_bytes), package);
   }
   std::ranges::stable_sort(packages, {}, &std::pair<double, Cursor>::first);
-  const auto cursors = std::views::values(packages);
-  return {cursors.begin(), cursors.end()};
+  std::vector<Cursor> cursors;
+  cursors.reserve(packages.size());
+  for (const auto& [priority, package] : packages) cursors.push_back(package);
+  return cursors;
 }
 
 void TraceReplay::FillOrderedChunk() {
