@@ -64,9 +64,12 @@ std::string EncodeSetMessage(std::string_view magic, const TraceSet& set,
     if (message.size() <= kMaxTraceMessageBytes) return message;
   }
   const ByteWriter empty_content;
-  for (TraceSet part = MakeTraceSet(set.paths, set.traces);;
-       part = MakeTraceSet(part.paths, std::move(part.traces),
-                           {.set_step_count = part.CountSteps() * 3 / 4})) {
+  const auto shorten = [](TraceSet part) {
+    // Not among the arguments, whose order of evaluation differs between architectures.
+    const size_t step_count = part.CountSteps() * 3 / 4;
+    return MakeTraceSet(part.paths, std::move(part.traces), {.set_step_count = step_count});
+  };
+  for (TraceSet part = MakeTraceSet(set.paths, set.traces);; part = shorten(std::move(part))) {
     const ByteWriter content = encode_content(part, WriteTraceSet);
     if (content.bytes().size() > kMaxVersion2ContentBytes) continue;
     const std::string frame = EncodeSkippableFrame(content);
