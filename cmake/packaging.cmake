@@ -8,13 +8,13 @@ install(FILES LICENSE DESTINATION share/doc/zenith RENAME copyright)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME zenith.conf)
 
 # These files depend on the built program, or on the prefix that is chosen at install time.
-install(CODE "set(program \"$<TARGET_FILE:zenith>\")
+install(CODE "set(program ${CMAKE_CROSSCOMPILING_EMULATOR} \"$<TARGET_FILE:zenith>\")
               set(unit_directory \"${PROJECT_SOURCE_DIR}/packaging/systemd\")")
 install(CODE [[
   set(prefix "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}")
-  execute_process(COMMAND "${program}" manual "${prefix}/share/man/man1" COMMAND_ERROR_IS_FATAL ANY)
+  execute_process(COMMAND ${program} manual "${prefix}/share/man/man1" COMMAND_ERROR_IS_FATAL ANY)
   file(MAKE_DIRECTORY "${prefix}/share/bash-completion/completions")
-  execute_process(COMMAND "${program}" completion bash COMMAND_ERROR_IS_FATAL ANY
+  execute_process(COMMAND ${program} completion bash COMMAND_ERROR_IS_FATAL ANY
                   OUTPUT_FILE "${prefix}/share/bash-completion/completions/zenith")
   file(WRITE "${prefix}/lib/zenith/plugstack.conf"
        "required ${CMAKE_INSTALL_PREFIX}/lib/zenith/zenith-slurm.so ${CMAKE_INSTALL_PREFIX}/bin/zenith\n")

@@ -2,6 +2,7 @@
 // static libraries use them. With these, the objects of the ordinary build link against 2.28; see
 // cmake/sysroot.cmake. A missing one is a link error.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <link.h>
 #include <pthread.h>
 #include <sys/random.h>
@@ -13,8 +14,8 @@
 #include <cstdint>
 #include <span>
 
-#ifndef __x86_64__
-#error "This file assumes the system calls and the struct stat of x86-64"
+#if !defined(__x86_64__) && !defined(__aarch64__)
+#error "This file assumes that glibc's struct stat is the kernel's, as on x86-64 and AArch64"
 #endif
 
 // The assembler name avoids a conflict with the prototype in glibc's headers.
@@ -22,6 +23,13 @@
   long Call_##name(long a, long b, long c, long d, long e) asm(#name); \
   long Call_##name(long a, long b, long c, long d, long e) {           \
     return syscall(number, a, b, c, d, e);                             \
+  }
+
+// AArch64 has no system calls stat and lstat.
+#define ZENITH_DEFINE_STAT(name, flags)                                  \
+  long Call_##name(const char* path, void* attributes) asm(#name);       \
+  long Call_##name(const char* path, void* attributes) {                 \
+    return syscall(SYS_newfstatat, AT_FDCWD, path, attributes, (flags)); \
   }
 
 // NOLINTBEGIN: the names and signatures are glibc's.
@@ -36,12 +44,12 @@ ZENITH_DEFINE_SYSTEM_CALL(fstatat, SYS_newfstatat)
 ZENITH_DEFINE_SYSTEM_CALL(fstatat64, SYS_newfstatat)
 ZENITH_DEFINE_SYSTEM_CALL(getdents64, SYS_getdents64)
 ZENITH_DEFINE_SYSTEM_CALL(gettid, SYS_gettid)
-ZENITH_DEFINE_SYSTEM_CALL(lstat, SYS_lstat)
-ZENITH_DEFINE_SYSTEM_CALL(lstat64, SYS_lstat)
+ZENITH_DEFINE_STAT(lstat, AT_SYMLINK_NOFOLLOW)
+ZENITH_DEFINE_STAT(lstat64, AT_SYMLINK_NOFOLLOW)
 ZENITH_DEFINE_SYSTEM_CALL(move_mount, SYS_move_mount)
 ZENITH_DEFINE_SYSTEM_CALL(open_tree, SYS_open_tree)
-ZENITH_DEFINE_SYSTEM_CALL(stat, SYS_stat)
-ZENITH_DEFINE_SYSTEM_CALL(stat64, SYS_stat)
+ZENITH_DEFINE_STAT(stat, 0)
+ZENITH_DEFINE_STAT(stat64, 0)
 
 extern "C" {
 
