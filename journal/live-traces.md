@@ -29,6 +29,9 @@ whose workers arrive 3 s apart, on a machine too busy for times.
 | The first worker, for comparison | 6,250 | 461 | 3,998 | 234 |
 | With the first guesses: matched after 2.7 s | 2,469 | 164 | 2,042 | 64 |
 | With 1 and 2 corrected: matched after 0.2 s | 1,396 | 32 | 1,510 | 27 |
+| With all three, in two runs; their first workers had 6,103 and 6,436 lookups | 1,332; 1,360 | 37; 28 | 1,217; 1,342 | 20; 39 |
+
+In three runs of a variant that the site had run, no job received a live trace.
 
 ## Limits
 
