@@ -38,16 +38,35 @@ that an untraced read of a traced file now allows guesses of packs.
 Version 0.2.0 also missed these, which were not measured again: another site's history within 2 times local disk (2.0 to 4.7), Squid within 1.5 times a
 Zenith proxy's WAN bytes (2 to 3.5), and under 25% of pushed bytes unused (22 to 34%).
 
-## Missed by the fixes of 0.5.0
+## The targets of 0.5.0
+
+The linked entries have the methods. Unless stated, a result is the median of three runs.
+
+| Met | Result |
+|---|---|
+| The bound on waste in every run | [Also without a Zenith proxy](watched-reads.md) |
+| LAN bytes with the predecessor, if that has start packs: 5, 4 and 35 MB | [3.8, 3.1 and 33.3](deltas.md) for SciPy at a new prefix, a PyTorch rebuild and a ROOT patch release |
+| A cold worker after 30 releases with deltas, within 1.1 times | Bytes 0.97, time 1.07 (loaded machine, seven runs) |
+| A small publish behind a large one within 2 s | [0.33 to 0.76 s instead of 24](upload-copies.md), behind 306 MB on a loaded machine. Not measured at 100 million files. |
+| A cleanly stopped replica votes within 5 s | [0.2 s at 8 million files](clean-stop.md), in one run. It still needs one `stat` per object. |
+
+The missed ones:
 
 | Target | Result | Bottleneck |
 |---|---|---|
-| An exact bound on waste without a slower start | A predicted job of 900 MB starts 14 to 27% later, on a loaded machine | [The bound](proven-use.md) makes a job request half of its bytes beyond 60 MB |
-| `.ci/run` in 15 minutes on 32 cores | 16 minutes with a warm ccache, and 20 with a partly cold one | clang-tidy and then the fuzzers take 8 minutes, and the tests of real time 5.5. [Unity builds](ci-determinism.md) were not built. |
+| 190,000 files that the site ran: 1.8 times local disk, 12 CPU s, 300 MB | [2.2 times, 20 CPU s, 342 MB](bulk-subtrees.md) | The kernel's inodes and pages, zstd, and 47,500 preloaded absent names |
+| The same, unseen, reading 80% of the release: 3 times; under half of it: 4 times | 5.2 and 8.0 times | Absent names that no trace holds, and the packages that a job enters before the bound on waste lets them be loaded |
+| The same without history at a cold site: twice the WAN's time | 2.6 times | The job advances little until the WAN has finished |
+| LAN bytes of 1.4 times the touched pages | [2.2 and 2.9](exact-sampling.md) for SciPy and PyTorch, in single runs | Whole blocks without a repack, and read-ahead around exact ranges. Sampling caused more misses, and was not adopted. |
+| `worker/prefetch` and `trace` no larger | 6,504 lines against 5,194, and 4,820 against 4,484 | Real programs are tuned on the older predictors. Inheritance is still per file. |
+| 18 MB of LAN bytes for SciPy's patch releases; all four pairs after a first release | [30.3](deltas.md); and 33 to 51 MB | Recompiled code, and traces that name whole chunks. Keeping a first release's layout costs a cold worker 27%. |
+| A publish with deltas within 1.5 times | 1.7 for SciPy's patch releases, and 1.1 to 1.44 otherwise | The predecessor's download does not overlap the matching |
+| A site's WAN bytes within 1.5 times its need | Pushes of 34 to 97 MB with the predecessor | Proxies cache whole packs, and untraced files have no deltas |
+| `.ci/run` in 15 minutes on 32 cores | 16 minutes with a warm ccache, and over 25 with a cold one | clang-tidy and then the fuzzers take 8 minutes, and the tests of real time 5.5. [Unity builds](ci-determinism.md) were not built. |
 
 ## Not tried
 
-- An unseen job of 190,000 files takes 2.6 times as long as a known one. Its requests have not been logged, and it is now the largest gap.
-- Interning the directories of trace paths would save about 35 MB for such a job.
-- Fetching the untraced files of a package that an unordered job enters could save a quarter of its misses.
+- Caching blocks instead of packs at a proxy, and deltas for untraced files.
+- Loading a package at its `LOOKUP`, and storing a slice's directories as their blocks arrive.
+- Exchanging traces and the first catalogs between peers.
 - The share of the real programs' gain that comes from the servers' traces, and not from the worker, was not separated.

@@ -98,6 +98,7 @@ TEST_F(DirectoryListerTest, ShardsOfOneDirectoryLoadAtTheSameTime) {
     return OkStatus();
   });
   EXPECT_EQ(ListPath("d").size(), kLargeFileCount);
+  client_.WaitForFetches();
   EXPECT_GE(fetch_count, 4);
   client_.SetFetchHook(nullptr);
 }
