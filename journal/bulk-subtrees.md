@@ -54,7 +54,10 @@ includes the traces without truncation and the servers' changes since 89988c3b. 
 | 6,000 files of 150 KB, seen | 0.20 | 1.22 (1.21–1.37) | 1.04 (1.03–1.10) | | 5.5, 5.1 | 344, 344 |
 | Unseen | 0.19 | 1.50 (1.43–1.63) | 1.32 (1.32–1.40) | | 3.4, 3.5 | 377, 391 |
 
-The WAN needs 11 s for the job without history.
+The WAN needs 11 s for the job without history. The last row of the previous table came later, and was not timed.
+
+Of real programs, only `bench/run start --job scipy` was compared, without history and on a loaded machine. At a cold site it moved 120 MB on the LAN and 227 on
+the WAN before, and 118 and 228 after (two runs each).
 
 ## What remains
 
