@@ -22,5 +22,8 @@ sent, since the pack then arrives about as soon. While the pack is queued, its r
 | `scattered --files 300 --tree-files 20000`, two runs | 200 Mbit/s, 250 ms | 7.7, 7.8 | 6.3, 6.4 | 74 in both |
 | `scipy`, three runs | 1 Gbit/s, 100 ms | 8.7 to 9.5 | 9.0 to 9.7 | 218 in both |
 
+On a separate 32-core VM, with the job starting while the proxy's padding still crossed the link, the first row took 10.0 to 10.1 s before and 7.9 to 8.4 s
+after, in three alternating runs of 6eae2a9b and 251e4a33.
+
 The target was half the time, and this cannot reach it: the serial round trips remain, and only more speculation removes those. On the faster link
 a pack adds little to a round trip, and the heuristics have hinted most packs before a read needs them.

@@ -17,12 +17,12 @@ sent every site's push. By estimate, 120 sites took 18 to 41 s for a release of 
 
 ## Measurements
 
-`bench/run push-fan-out --sites 24 --replica-mbit 200 200 200`, one run each on a loaded machine. The links allow 10.2 s.
+`bench/run push-fan-out --push-mb 24`: 120 proxies, and three replicas with 400 Mbit/s each, which allow 19.2 s. Three alternating runs on a 32-core VM.
 
-| | MB by replica | Last site, s |
-|---|---|---|
-| Before | 746, 33, 1 | 29.8 |
-| After | 279, 238, 267 | 10.7 |
+| | MB by replica, second run | Last site, s | Times the bound |
+|---|---|---|---|
+| 6eae2a9b | 2,936, 5, 5 | 57.0, 58.6, 58.8 | 3.0 to 3.1 |
+| 251e4a33 | 1,048, 984, 1,110 | 22.3, 22.5, 24.0 | 1.16 to 1.25 |
 
 ## An overloaded replica
 

@@ -25,6 +25,18 @@ Only the chosen ones were built.
 
 ## Measurements
 
+`bench/run successor --pair synthetic --scenario seen --proxies 2 --files 1500 --mean-file-size 150000 --workers 12 --window 2 --lan-rtt-ms 2 --lan-mbit 2000
+--wan-mbit 200`, with peer exchange and a fault after 1.5 s. Three alternating runs on a 32-core VM that also ran four other cases; the commits differ in
+other changes too. The site holds the release, about 78 MB, before the storm. Each cell has the slowest job's seconds, and the WAN MB during the storm.
+
+| Fault | 6eae2a9b | 251e4a33 |
+|---|---|---|
+| None, the control | 2.0, 2.2, 4.7 s; 0, 0, 9 MB | 1.8, 2.0, 2.0 s; 0 MB |
+| One proxy killed | 3.6, 3.7, 5.0 s; 35 to 41 MB | 1.9, 2.2, 2.4 s; 0 MB |
+| One proxy paused | 4.3, 5.4, 8.5 s; 37 to 49 MB | 3.2, 3.3, 3.4 s; 0.1 MB |
+
+What remains of a pause is the time in which a worker waits before it hedges.
+
 The script for Z102 has 20 mounts, three proxies and two replicas behind 100 Mbit/s. One proxy carries 1.01 times the packs. The machine was loaded.
 
 | Change | WAN bytes per byte of packs |
