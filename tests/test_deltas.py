@@ -130,6 +130,18 @@ def assert_purge_finds_expired_secret(cluster, tmp_path, leaked, contents):
     assert read_files(cluster.start_mount().path / "sw/v1") == contents
 
 
+def test_purge_lists_delta_of_expired_predecessor(running_cluster, tmp_path):
+    leaked = insert_secret(make_release(b"/sw/v1"))
+    publish_predecessor(running_cluster, leaked)
+    contents = insert_secret(make_release(b"/sw/v2"))
+    assert running_cluster.publish(contents, "sw/v1")["matched_bytes"] > 0
+    collect_garbage(running_cluster, "--keep=0")
+    (tmp_path / "leaked").write_bytes(leaked[EDITED_NAME])
+    output = running_cluster.run_publisher_command("purge", "--content", tmp_path / "leaked").stdout
+    assert f"may hold the same secret: /sw/v1/{EDITED_NAME}\n" in output
+    assert read_files(running_cluster.start_mount().path / "sw/v1") == contents
+
+
 def test_purge_finds_expired_secret_between_matches(running_cluster, tmp_path):
     contents = make_release(b"/sw/v1")
     publish_predecessor(running_cluster, insert_secret(contents))

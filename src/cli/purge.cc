@@ -44,10 +44,6 @@ void PrintAffectedFiles(const PurgeReport& report) {
   };
   print_list("revisions", report.revisions);
   print_list("tags", report.tags);
-  if (!report.sharing_paths.empty()) {
-    print_list("other files that keep a part of the content, and may hold the same secret",
-               report.sharing_paths);
-  }
   std::fflush(stdout);
 }
 
@@ -63,6 +59,10 @@ StatusOr<PurgeReport> PurgeContent(const PurgeOptions& options) {
   }
   ZENITH_ASSIGN_OR_RETURN(const PurgeReport report, SendRequest(*origin, request));
   if (prints_text && request.dry_run) PrintAffectedFiles(report);
+  if (prints_text && !report.sharing_paths.empty()) {
+    fmt::print("other files that keep a part of the content, and may hold the same secret: {}\n",
+               EscapeControlCharacters(absl::StrJoin(report.sharing_paths, ", ")));
+  }
   if (prints_text) {
     fmt::print("{} {} packs\n", request.dry_run ? "would purge" : "purged", report.pack_count);
   }

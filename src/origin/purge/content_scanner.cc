@@ -29,22 +29,6 @@ uint64_t HashWindow(std::string_view window) {
   return hash;
 }
 
-bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints) {
-  for (const auto& [length, hashes] : fingerprints.hashes()) {
-    if (bytes.size() < length) break;
-    uint64_t dropped_byte_factor = 1;
-    for (uint64_t index = 0; index < length; ++index) dropped_byte_factor *= kMultiplier;
-    uint64_t hash = HashWindow(bytes.substr(0, length));
-    for (size_t end = length; end < bytes.size(); ++end) {
-      if (fingerprints.MayContainHash(hash) && hashes.contains(hash)) return true;
-      hash = AppendByte(hash, bytes[end]) -
-             dropped_byte_factor * static_cast<uint8_t>(bytes[end - length]);
-    }
-    if (hashes.contains(hash)) return true;
-  }
-  return false;
-}
-
 void AddWindows(std::string_view content, Fingerprints& fingerprints) {
   const size_t length = std::bit_floor(std::min(content.size(), kScanWindowBytes));
   for (size_t offset = 0; offset < content.size(); offset += length) {
@@ -83,6 +67,23 @@ void AddFingerprints(std::string_view content, Fingerprints& fingerprints) {
   if (partial_page_bytes >= kMinPartialPageBytes) {
     AddWindows(content.substr(content.size() - partial_page_bytes), fingerprints);
   }
+}
+
+bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints, size_t min_length) {
+  for (const auto& [length, hashes] : fingerprints.hashes()) {
+    if (bytes.size() < length) break;
+    if (length < min_length) continue;
+    uint64_t dropped_byte_factor = 1;
+    for (uint64_t index = 0; index < length; ++index) dropped_byte_factor *= kMultiplier;
+    uint64_t hash = HashWindow(bytes.substr(0, length));
+    for (size_t end = length; end < bytes.size(); ++end) {
+      if (fingerprints.MayContainHash(hash) && hashes.contains(hash)) return true;
+      hash = AppendByte(hash, bytes[end]) -
+             dropped_byte_factor * static_cast<uint8_t>(bytes[end - length]);
+    }
+    if (hashes.contains(hash)) return true;
+  }
+  return false;
 }
 
 bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints) {

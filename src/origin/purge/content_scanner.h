@@ -43,6 +43,10 @@ class Fingerprints {
 // of two. A window of one repeated byte is omitted.
 void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
 
+// Whether `bytes` contain one of the windows of at least `min_length` bytes at any offset.
+bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints,
+                    size_t min_length = 0);
+
 // Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.
 bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints);
 

@@ -7,6 +7,10 @@ namespace {
 
 constexpr int kCompressionLevel = 3;
 
+std::string_view GetStoredBytes(std::string_view pack, const BlockRef& block) {
+  return pack.substr(std::min<size_t>(block.pack_offset, pack.size()), block.stored_size);
+}
+
 // Returns the end of the last range of `block` that begins before `limit`, or 0.
 uint32_t FindRangeEnd(const BlockRanges& ranges, const BlockRef& block, uint64_t limit) {
   const auto found = ranges.find(block);
@@ -72,6 +76,22 @@ bool OverlapsRange(const Extent& extent, const BlockRanges& ranges) {
                              extent.block_offset;
 }
 
+StatusOr<std::set<Hash>> FindSharingUsers(std::string_view pack, const BlockUsers& users,
+                                          const Fingerprints& fingerprints) {
+  std::set<Hash> content_hashes;
+  for (const auto& [block, extents] : users) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string content,
+                            DecodeBlock(block, GetStoredBytes(pack, block)));
+    for (const auto& [offset, length, content_hash] : extents) {
+      if (ContainsWindow(std::string_view(content).substr(offset, length), fingerprints,
+                         kScanWindowBytes)) {
+        content_hashes.insert(content_hash);
+      }
+    }
+  }
+  return content_hashes;
+}
+
 StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pack,
                                                              const BlockRanges& used_ranges,
                                                              const BlockRanges& purged_ranges,
@@ -86,8 +106,7 @@ StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pa
   std::vector<std::string> stored_blocks;
   size_t pack_position = 0;
   for (const auto& [block, ranges] : used_ranges) {
-    const std::string_view stored =
-        pack.substr(std::min<size_t>(block.pack_offset, pack.size()), block.stored_size);
+    const std::string_view stored = GetStoredBytes(pack, block);
     ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
     search_bytes(pack, pack_position, block.pack_offset);
     pack_position = std::max<size_t>(pack_position, block.pack_offset + block.stored_size);

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <tuple>
 #include <vector>
 
 #include "catalog/purge_list.h"
@@ -16,6 +18,14 @@ using BlockRanges = std::map<BlockRef, std::map<uint32_t, uint32_t>>;
 // Merges the range of `extent`, which has a block, with those that it touches.
 void AddRange(const Extent& extent, BlockRanges& ranges);
 bool OverlapsRange(const Extent& extent, const BlockRanges& ranges);
+
+// For each block of one pack, the offset and length of each extent with its file's content hash.
+using BlockUsers = std::map<BlockRef, std::set<std::tuple<uint32_t, uint64_t, Hash>>>;
+
+// Returns the content hashes of the `users` whose extents hold one of `fingerprints`. Only windows
+// of kScanWindowBytes count, because unrelated files often share the shorter ones.
+StatusOr<std::set<Hash>> FindSharingUsers(std::string_view pack, const BlockUsers& users,
+                                          const Fingerprints& fingerprints);
 
 // Writes the blocks of `used_ranges` with zeros for their unused bytes, and returns where each
 // range is now. A fully used block keeps its hash, and thus its copies in workers' caches. Returns

@@ -18,6 +18,7 @@ constexpr int kWalkThreadCount = 8;
 struct PackRanges {
   BlockRanges purged;
   BlockRanges used;  // By the files that stay.
+  BlockUsers users;  // Likewise, but only their extents that can hold a scan window.
 };
 
 // Calls `visit` for each stored extent of the files that `is_selected` accepts, in all retained
@@ -78,6 +79,11 @@ StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWrite
     const auto found = packs.lower_bound({pack.hash, 0});
     if (found == packs.end() || found->first.hash != pack.hash) return;
     AddRange(extent, packs[pack].used);
+    if (extent.block && extent.length >= kScanWindowBytes &&
+        !request.fingerprints.hashes().empty()) {
+      packs[pack].users[*extent.block].emplace(extent.block_offset, extent.length,
+                                               file.content_hash);
+    }
     if (OverlapsRange(extent, packs[pack].purged) &&
         sharing_hashes.size() < kMaxReportedPathCount) {
       sharing_hashes.insert(file.content_hash);
@@ -100,6 +106,10 @@ StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWrite
                                 pack.hash, bytes.status()));
     }
     ZENITH_RETURN_IF_ERROR(bytes.status());
+    // No catalog has the extents of a purged file whose revisions have expired.
+    ZENITH_ASSIGN_OR_RETURN(auto hashes,
+                            FindSharingUsers(*bytes, ranges.users, request.fingerprints));
+    if (sharing_hashes.size() < kMaxReportedPathCount) sharing_hashes.merge(hashes);
     ZENITH_ASSIGN_OR_RETURN(auto relocations, RewritePack(*bytes, ranges.used, ranges.purged,
                                                           request.fingerprints, writer));
     if (relocations) purged_packs[pack.hash] = *std::move(relocations);
