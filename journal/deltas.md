@@ -63,3 +63,53 @@ bytes can be the only literal of its file, or the only unused bytes of its prede
 
 It costs up to 1 KiB of literals for each fragment, which is most of the 2.4 MB of content that SciPy's new prefix stores. A publisher writes
 no deltas to an origin without that scan.
+
+A model's review found that the list of sharing files was empty once the purged file had expired. It now also has the files whose extents hold
+one of its windows.
+
+## Results
+
+`bench/run successor --repack-predecessor --lan-rtt-ms 0.3`, on the commit before and the commit with deltas alternately, three runs each. The four
+pairs ran at once on an otherwise idle machine with 32 cores. Cells are medians, without and with deltas; ranges are in parentheses.
+
+| | SciPy prefix | PyTorch rebuild | SciPy patch | ROOT patch |
+|---|---|---|---|---|
+| LAN MB with the predecessor; target 5, 4, 18, 35 | 23.8, **3.8** | 10.2, **3.1** | 56.9, **30.3** | 124.7, **33.3** |
+| LAN MB, cold | 68.3, 66.2 | 48.0, 47.2 | 71.2, 72.4 | 250.1, 264.1 |
+| Seconds, cold | 3.8, 3.9 | 2.3, 2.4 | 3.8, 4.0 | 5.4 (5.0 to 5.5), 5.9 (5.3 to 6.3) |
+| Pushed WAN MB | 67, 45 | 43, 34 | 125, 97 | 174, 79 |
+| Publish seconds | 1.6, 2.3 (1.4 to 2.4) | 1.9, 2.1 | 1.6, 2.7 (1.7 to 2.9) | 2.1, 2.6 |
+| LAN MB if the predecessor is a first release, one run with deltas | 32.9 | 35.0 | 51.2 | 36.5 |
+
+`experiments/delta_series.py` publishes 31 real SciPy environments, each at a new prefix and with one package stepped through its versions, on
+a loaded machine.
+
+| Releases 2 to 30 | Without | With deltas |
+|---|---|---|
+| Mean LAN MB with the predecessor | 25.6 | 8.7 |
+| Mean uploaded MB; mean publish seconds | 85, 5.0 | 64, 5.3 |
+| Release 30, cold: LAN MB; median of 7 times | 80.4; 4.06 s (3.5 to 4.5) | 77.6; 4.35 s (3.8 to 5.0) |
+| Release 30, cold, a program without a trace, one run: LAN MB | 88.6 | 85.4 |
+
+With a limit of 6% instead of 4%, ten releases cost a cold worker 0.98 to 1.11 times the bytes, so we lowered it. That run's repository
+without deltas also needed 4 MB less than this one's, because it learned other traces; the ratio of 0.97 above is therefore no gain of deltas.
+With eight programs' traces and the limit of 6%, single runs of three programs gave 1.05 and 1.02 for the two SciPy pairs, and three
+untraced programs 1.02 and 1.09. One program alone reached 1.17: the limit holds for the sum over the traces.
+
+## Misses
+
+- **SciPy patch, 30 MB against 18.** Of 132 MB of changed traced content, 65 have no match of 256 bytes: recompiled extension modules and the
+  interpreter. Traces of rebuilt files name whole chunks. With exact pages the prototype needs 8.7 MB, so precise traces are the next step.
+- **The successor of a first release.** The targets' starting figures come from this case. The predecessor's blocks mix traced and other files, and keeping
+  them would cost a cold worker 84 MB instead of 66 for SciPy. We chose the cold worker: the successor is laid out anew, once. Spreading that over
+  many releases would meet the targets at once, but was not built.
+- **Publish time, 1.7 times for SciPy patch** in the median, and 0.85 times in its quietest run. CPU time is equal, so we suspect the serial
+  stages: download, matching, compression. A slow link to the origin was not measured.
+- **The push.** A worker needs under 4 MB of the first two pairs, but the proxy fetches 34 to 45. The likely cause is whole ordinary packs, which hold
+  the changed files that are not traced. Deltas for those files would shrink them, and storage too.
+
+## Wrong guesses
+
+- The existing rewrite budget was first allowed to move deltas too. It stored another 6 to 8 MB of matched content again in the patch pairs, although the
+  limit for matches already held. It now skips the containers that mostly serve deltas.
+- The first test of the purge passed without the new scan, because the deduplication index names the copies of a small file.
