@@ -92,7 +92,8 @@ ExplorationResult RunRandomExecutions(const Scenario& scenario, uint64_t seed_co
       MakeRandomMove(simulation, scenario, random);
       // Faults must also end, or most executions would confirm nothing.
       if (random() % 8 == 0) simulation.EndFaults();
-      simulation.RunFor(1ms * (random() % (random() % 2 == 0 ? 200 : 3000)));
+      const Duration max_duration = random() % 2 == 0 ? 200ms : 3000ms;
+      simulation.RunFor(1ms * (random() % (max_duration / 1ms)));
     }
     simulation.CheckProgress();
     if (RecordExecution(simulation, result)) continue;

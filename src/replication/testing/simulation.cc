@@ -139,7 +139,9 @@ void Simulation::FinishAction(int index, const Action& action) {
     const Status result = node.is_disk_full ? ResourceExhaustedError("disk full") : OkStatus();
     Schedule(index, DrawDelay(), Event(RecordStored{result}));
   } else if (const auto* task = std::get_if<RunTask>(&action)) {
-    Schedule(index, DrawDelay(), Event(RunRepositoryTask(index, *task)));
+    // Both draw random numbers, and compilers evaluate arguments in any order.
+    Event finished = RunRepositoryTask(index, *task);
+    Schedule(index, DrawDelay(), std::move(finished));
   } else {
     const bool has_started = StartCommit(index, /*publish=*/0, /*rotates_key=*/false);
     if (node.process == 0) return;

@@ -98,7 +98,7 @@ void Simulation::CheckNode(int index, bool was_available) {
   }
   const OriginState& origin = *node.origin;
   if (has_become_available) {
-    if (origin.config.is_forced && origin.revision_before_loss == 0) {
+    if (origin.config.is_forced && origin.revision_before_loss == 0 && !is_forcing_again_) {
       if ((node.required_publishes & ~publishes) != 0) {
         Report("a forced recovery has dropped a confirmed publish that a replica showed");
       }
@@ -149,6 +149,12 @@ void Simulation::CheckProgress() {
   };
   const uint64_t publish = uint64_t{1} << publish_revisions_.size();
   const int index = latest_origin_;
+  // A forced epoch may have reached no replica, whose revisions then look forged to a later start.
+  if (HasHappened(kRestartForced) && !run_until([&] { return IsAvailable(index); })) {
+    is_forcing_again_ = true;
+    Crash(index);
+    Start(index, /*is_forced=*/true);
+  }
   if (!run_until([&] { return IsAvailable(index) && StartCommit(index, publish, false); }) ||
       !run_until([&] { return (confirmed_publishes_ & publish) != 0; })) {
     const NodeStatus status = GetStatus(index);
