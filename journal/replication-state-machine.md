@@ -53,5 +53,8 @@ become ready with a lower limit. That origin cannot outbid it, and confirms noth
 A review of the servers' switch to the machines, by a model, found two more. The migration omitted `state/unverified-epoch`, which I had taken for unreleased, so an
 upgrade would have verified such a replica. And a corrupt record dropped a pending review; it now stands for a review of all revisions.
 
+A cluster test under TSan found that a replica answered its admission before it had stored `verified`. After a crash in between, it could not confirm
+while another replica was down. The simulation misses such delays, because it demands progress only once every node runs.
+
 Wrong guesses in the simulation itself: it expected progress after the origin lost its disk before any replica had a manifest, and it took an
 origin's unestablished extension for proof that its disk was the current one.

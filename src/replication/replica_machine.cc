@@ -17,6 +17,7 @@ void Start(ReplicaState& state, Transition& transition) {
   if (state.is_stale || record.IsEpochLost()) {
     record.phase = std::min(record.phase, SyncPhase::kUnverified);
   }
+  state.is_epoch_unverified = record.phase != SyncPhase::kVerified;
   // A copy of another replica's directory must not take its name.
   if (state.is_stale) record.default_name.clear();
   if (!record.default_name.empty()) state.config.default_name = record.default_name;
@@ -201,7 +202,7 @@ void AddStatus(const ReplicaState& state, NodeStatus& status) {
   status.is_serving = IsServing(state);
   status.error = status.is_serving ? "" : GetMessage(state.catch_up_error);
   status.is_stale = state.is_stale;
-  status.is_epoch_unverified = state.core.record.phase != SyncPhase::kVerified;
+  status.is_epoch_unverified = state.is_epoch_unverified;
   status.epoch = stored.epoch;
   if (stored.epoch) status.epoch_key_list = stored.key_list;
   if (!status.repository) status.repository = stored.repository;

@@ -46,7 +46,8 @@ struct ReplicaState {
   ReplicaPhase phase = ReplicaPhase::kStarting;
   MonotonicTime next_attempt_time;  // In kWaiting and kServing.
   Status catch_up_error;
-  bool is_stale = false;  // As in NodeStatus.
+  bool is_stale = false;             // As in NodeStatus.
+  bool is_epoch_unverified = false;  // Likewise. It ends once the admitting epoch is stored.
   bool is_store_checked = false;
   UpstreamsPolled upstreams;
   bool has_new_progress = false;  // Since the current attempt began.

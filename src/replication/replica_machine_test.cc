@@ -46,5 +46,16 @@ TEST_F(ReplicaMachineTest, AcknowledgesNoEpochThatItCannotStore) {
   EXPECT_FALSE(state_.admitted_urls);
 }
 
+TEST_F(ReplicaMachineTest, StoresItsAdmissionBeforeItAnswers) {
+  const EpochOffer offer{.epoch = epoch_, .admitted_instance = "own"};
+  HandleEvent(state_, OfferReceived{1, offer}, {});
+  NodeStatus status;
+  AddStatus(state_, status);
+  EXPECT_TRUE(status.is_epoch_unverified);
+  const Output output = HandleEvent(state_, RecordStored(), {});
+  ASSERT_THAT(output.actions, testing::Contains(testing::VariantWith<AnswerOffer>(testing::_)));
+  EXPECT_EQ(state_.core.stored_record.phase, SyncPhase::kVerified);
+}
+
 }  // namespace
 }  // namespace zenith::replication

@@ -28,6 +28,8 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer) {
   }
   record.replica_names = offer.replica_names;
   record.default_name = state.config.default_name;
+  // In the same write, so that a voter that crashes does not return unverified.
+  if (offer.admitted_instance == state.config.instance) record.phase = SyncPhase::kVerified;
   return true;
 }
 
@@ -40,7 +42,7 @@ void UpdateAdmission(ReplicaState& state, const EpochOffer& offer) {
   }
   if (offer.admitted_instance != state.config.instance) return;
   state.admitted_urls = offer.replica_urls;
-  state.core.record.phase = SyncPhase::kVerified;
+  state.is_epoch_unverified = false;
   state.has_new_progress = true;
 }
 
