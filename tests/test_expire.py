@@ -154,3 +154,12 @@ def test_bad_arguments_change_nothing(cluster):
     for options in ([], ["--keep-last="], ["--keep-last=-1"], ["--older-than=1d", "--sort-by=name"],
                     ["--keep-last=1", "--match="], ["--keep-last=1", "--match=a/b"]):
         cluster.run_publisher_command("expire", "sw/nightly", *options, expected_exit_code=2)
+
+
+@pytest.mark.parametrize("path", ["sw/nightly", "sw/nightly/Thu"])
+def test_restored_entry_keeps_its_age(cluster, path):
+    publish_nightlies(cluster, ["Thu", "Fri", "Sat"])
+    revision = cluster.origin.get_revision()
+    assert run_expire(cluster, "--keep-last=2")["expired_paths"] == ["/sw/nightly/Thu"]
+    cluster.run_publisher_command("rollback", str(revision), "--path", path)
+    assert run_expire(cluster, "--keep-last=2")["expired_paths"] == ["/sw/nightly/Thu"]

@@ -15,6 +15,7 @@ struct DatedEntry {
   uint64_t revision = 0;
   int64_t min_unix_seconds = 0;
   int64_t max_unix_seconds = 0;
+  uint64_t max_revision = UINT64_MAX;  // A rollback has undone the entry's changes after it.
 };
 
 bool HasLowerName(const DatedEntry& left, const DatedEntry& right) {
@@ -42,6 +43,17 @@ StatusOr<bool> IsNewEntry(const TreeReader& reader, const OperationLog& log, con
   if (!may_be_replaced) return false;
   ZENITH_ASSIGN_OR_RETURN(const auto difference, FindContentDifference(reader, before, after));
   return difference.has_value();
+}
+
+// Returns the revision from which a rollback in `log` has restored `path`, if there is one.
+std::optional<uint64_t> FindRestoredRevision(const OperationLog& log, const TreePath& path) {
+  for (const RecordedOperation& operation : log.operations) {
+    if (operation.type == Operation::Type::kCopy && operation.source_path == operation.path &&
+        operation.number && HasPathPrefix(path, operation.path)) {
+      return operation.number;
+    }
+  }
+  return std::nullopt;
 }
 
 StatusOr<EntryPtr> LoadEntry(const TreeReader& reader, const RevisionRecord& record,
@@ -74,6 +86,17 @@ Status LoadPublishTimes(const TreeReader& reader, const Manifest& head,
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr after, LoadEntry(reader, record, directory_path));
     for (DatedEntry* dated : std::exchange(undated, {})) {
       const std::span name(&dated->entry->name, 1);
+      const auto restored_revision = FindRestoredRevision(log, JoinTreePaths(directory_path, name));
+      if (record.revision <= dated->max_revision && restored_revision &&
+          (*restored_revision < records.front().revision ||
+           std::ranges::binary_search(records, *restored_revision, {},
+                                      &RevisionRecord::revision))) {
+        dated->max_revision = *restored_revision;
+      }
+      if (record.revision > dated->max_revision) {
+        undated.push_back(dated);
+        continue;
+      }
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader.LookUpPath(before, name));
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, name));
       ZENITH_ASSIGN_OR_RETURN(const bool is_new,
