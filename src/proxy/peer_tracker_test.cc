@@ -125,7 +125,7 @@ TEST(PeerTrackerTest, WorkersNeedNoGrantsWhileTheProxiesAnswerFast) {
   };
   EXPECT_EQ(count_direct_workers(100, milliseconds(2)), 100);
   EXPECT_EQ(count_direct_workers(100, milliseconds(200)), 0);
-  EXPECT_EQ(count_direct_workers(1, milliseconds(200)), 1);
+  EXPECT_EQ(count_direct_workers(2, milliseconds(200)), 2);
   EXPECT_EQ(count_direct_workers(100, milliseconds(2)), 100);
 }
 
