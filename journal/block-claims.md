@@ -46,6 +46,31 @@ link also sends cancelled responses: real mounts of 0.4.0 had 9.7 copies in the 
 
 With 200 workers, 4% of the peers' bytes left a rack, and 79% if the tracker did not know the racks.
 
+At 5,000 workers with 1.15 GB each, whose own bound is 2.9 s, p99 was 4.7 s for arrivals within 1 s, 4.5 s with a fifth of them paused, and 3.3 s for arrivals
+within 60 s. In the first of these, 10% of the peers' bytes left a rack. Those runs precede the last small changes to the rules.
+
+## Real mounts
+
+`bench/run lockstep` on a shared machine with 32 cores, a load average of 80 to 140 and under 0.5 s of steal time per storm. Jobs read 77 MB through 200 Mbit/s, and check every byte.
+The first three rows are medians of three alternating runs. The faults are single runs with two proxies on that one link, at 1.5 s.
+
+| Case | p99, s | Copies | Mounts' CPU s | Simulated p99 |
+|---|---|---|---|---|
+| One worker: 0.4.0; claims | 3.42; 3.39 | 1.0 | 1.0; 1.1 | 3.3 |
+| 32 workers, 0.4.0 | 31.0 (29.5–31.4) | 9.2 | 98 | |
+| 32 workers, claims | 4.7 (4.7–5.1) | 1.17 | 44 | 3.4 |
+| 20 workers, no fault | 5.5 | 1.6 | 34 | 4.2 |
+| A fifth killed; paused | 5.3; 5.4 | 1.4; 1.3 | | 4.3; 4.3 |
+| A proxy killed; paused | 6.2; 6.6 | 1.7; 1.4 | | 5.9; 6.2, with half the link |
+
+The simulation is up to 30% too fast in these. Eight workers at unlimited proxies took 2.9 s with peers and 2.7 s without at a cold site, and 0.67 and 0.60 s at a warm one;
+the ranges of those two runs each overlap.
+
+**It is wrong about 80 workers behind 50 Mbit/s,** with 21 MB each. It predicts 3.4 s, and two runs took 22.5 and 22.7 s with 6.6 copies; 15% of the peers' bytes left a rack. Four fifths of
+the bytes requested from the proxy belonged to fetches whose wait for a grant had timed out. Such speculative fetches now go one at a time, the timeout grows twice as fast with the storm, and
+a failed claim no longer resets it. Two more runs took 8.2 and 21.1 s, so this is not solved. The likely cause is packet loss, which the simulation lacks: that link's queue holds
+about two of the tunnel's packets, for 500 connections.
+
 ## Failures and wrong guesses
 
 - **The shortest response time does not show saturation.** TCP shares a full link, so small responses stay fast. With that signal, 16 real mounts took 6.3 s and 1.85

@@ -6,10 +6,10 @@ namespace zenith {
 
 using namespace fetch_tuning;  // NOLINT(google-build-using-namespace)
 
-std::vector<BlockRange> ClaimPolicy::TakeGrantedBlocks(ScheduledFetch& fetch,
+std::vector<BlockRange> ClaimPolicy::TakeGrantedBlocks(ScheduledFetch& fetch, bool is_fetching,
                                                        MonotonicTime now) const {
   if (!fetch.wait_time) fetch.wait_time = now;
-  if (now - *fetch.wait_time >= wait_timeout_) return fetch.missing_blocks;
+  if (!is_fetching && now - *fetch.wait_time >= wait_timeout_) return fetch.missing_blocks;
   std::vector<BlockRange> blocks = std::exchange(fetch.granted_blocks, {});
   std::erase_if(blocks, [&](const BlockRange& block) {
     return !std::ranges::binary_search(fetch.missing_blocks, block.offset, {}, &BlockRange::offset);
@@ -81,10 +81,10 @@ void ClaimPolicy::AddBlocks(const ScheduledFetchPointer& fetch, std::span<const 
 void ClaimPolicy::HandleAssignment(const Assignment* assignment, MonotonicTime now) {
   is_claim_pending_ = false;
   const std::vector<PendingBlock> blocks = std::exchange(pending_blocks_, {});
-  wait_timeout_ = kMinClaimWaitTimeout;
   if (assignment == nullptr) return;
-  wait_timeout_ = std::min(wait_timeout_ + kClaimDelaysPerWaitTimeout * assignment->max_claim_delay,
-                           kMaxClaimWaitTimeout);
+  wait_timeout_ =
+      std::min(kMinClaimWaitTimeout + kClaimDelaysPerWaitTimeout * assignment->max_claim_delay,
+               kMaxClaimWaitTimeout);
   is_direct_ = assignment->is_direct;
   if (assignment->has_duplicates) duplicate_time_ = now;
   bool has_grant = is_direct_;

@@ -20,8 +20,10 @@ class ClaimPolicy {
   }
 
   // Returns the missing blocks of `fetch` that may be requested from the proxies now. If there are
-  // none, the fetch counts as waiting for a grant.
-  std::vector<BlockRange> TakeGrantedBlocks(ScheduledFetch& fetch, MonotonicTime now) const;
+  // none, the fetch counts as waiting for a grant. Speculative fetches whose wait has timed out go
+  // one at a time: not while the worker `is_fetching` from the proxies.
+  std::vector<BlockRange> TakeGrantedBlocks(ScheduledFetch& fetch, bool is_fetching,
+                                            MonotonicTime now) const;
   static bool IsOverdue(const ScheduledFetch& fetch, MonotonicTime now);
 
   // Call after each scheduling pass, with the fetches that wait for a grant, the oldest first, and

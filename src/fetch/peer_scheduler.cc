@@ -111,7 +111,8 @@ PeerPolicy::Choice PeerScheduler::ChooseSource(ScheduledFetch& fetch, bool is_ur
 // keeps the proxies' queue short. A demand fetch is claimed wherever it is.
 void PeerScheduler::RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& pass) {
   if (!fetch->is_demand && fetch->granted_blocks.empty() && pass.claim_window_bytes <= 0) return;
-  const std::vector<BlockRange> blocks = claims_.TakeGrantedBlocks(*fetch, pass.now);
+  const bool is_fetching = !fetch->is_demand && policy_.proxy_load().request_count() > 0;
+  const std::vector<BlockRange> blocks = claims_.TakeGrantedBlocks(*fetch, is_fetching, pass.now);
   if (!blocks.empty()) return RequestFromProxies(fetch, blocks, pass.now);
   pass.claim_window_bytes -= CountMissingBytes(*fetch);
   pass.waiting_fetches.push_back(fetch);

@@ -144,7 +144,7 @@ inline constexpr Duration kOverdueTime = 200ms;
 // the storm, because a thousand workers that stop waiting together block the proxies for minutes.
 inline constexpr Duration kMinClaimWaitTimeout = 2s;
 inline constexpr Duration kMaxClaimWaitTimeout = 10s;
-inline constexpr int kClaimDelaysPerWaitTimeout = 1000;
+inline constexpr int kClaimDelaysPerWaitTimeout = 2000;
 // A worker that has no responsive peer waits this long for the first that it is introduced to.
 inline constexpr Duration kFirstInventoryTimeout = 30ms;
 // After this time without an assignment, the next tracker is asked for kTrackerFailureLifetime.
