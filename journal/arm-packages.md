@@ -20,3 +20,8 @@ suites run under qemu-system. Debian 12 has no kernel with 64 KiB pages, so the 
 | Page size | Stores, listings and `INIT` ask the system. Traces and one counter use units of 4 KiB, which affects no result. With 64 KiB pages, a job's checksums matched with and without a trace. |
 | Memory ordering | Read, not tested, since QEMU on x86-64 keeps that host's order. Release stores order the shared state for a successor, which reads it after the writer has exited. The journal's one concurrent load acquires, and a torn trust record fails its verification. |
 | Order of arguments | **One bug.** The encoder of traces counted a set's steps and moved its traces in one call. GCC evaluates from the right on x86-64 and from the left on AArch64, where an oversized trace became empty instead of shorter. A search for calls that both move and use a variable found no other. |
+
+## Results
+
+Under qemu-user, 771 unit tests passed. `tests/aarch64_system.sh` passed. Of the unit tests in the virtual machine, 73 passed and none failed
+before that run was cut off after 270 s; the rest have not been run. No real Arm machine was used.

@@ -29,3 +29,19 @@ store by the reader of `zenith cat`. None of the rejected options below was buil
   segments for it, and nothing else there.
 
 A read outside the export does not make the mount unhealthy, because any user could then drain a node.
+
+## Measurements
+
+In seconds, from the same three noisy runs of `bench/interfaces` as [those of `zenith exec`](pilot-jobs.md#measurements). No run had a rate
+limit or a parallel file system.
+
+| Operation | 763 files, 4 MB | 6,814 files, 1.5 GB |
+|---|---|---|
+| Export a store | 0.02 to 0.03 | 0.4 to 1.5 |
+| The same again | 0.02 | 0.10 to 0.14 |
+| Export a tree | 0.09 to 0.10 | 2.1 to 6.2 |
+| The same with `--link-dest` | 0.05 to 0.07 | 0.4 to 0.5 |
+| Export an image, with the default gzip of `mksquashfs` | 0.12 to 0.16 | 51 to 66 |
+| Read all files with `zenith exec` on the store | 0.13 to 0.19 | 4.0 to 4.7 |
+| The same on a mount of the origin | 0.13 to 0.16 | 4.8 to 8.0 |
+| The same on the tree | 0.04 | 1.3 to 1.9 |

@@ -32,3 +32,17 @@ Apptainer's source shows that it mounts the type `fuse`, without `ro` or `defaul
 reach that mount, so it cannot pin by a bind mount, or preload. Instead its live tree never switches. `FUSE_POSIX_ACL` in the reply to `INIT`
 turns the permission checks on. The daemon must answer `OPEN` to refuse writers. With `--pid`, the thread IDs of requests are of the
 container, so the monitor must not conclude from an absent ID that a reader has exited.
+
+## Measurements
+
+`bench/interfaces`, three runs on 8 cores of a machine with a load average near 100, over loopback, with cold caches and no traces. The
+ranges are too wide to rank close results. All are in seconds, and include the mounting.
+
+| Job | Mount and `zenith run` | `zenith exec` | `--fusemount`, with Apptainer's start of 0.12 or more |
+|---|---|---|---|
+| `true` | 0.040 to 0.070 | 0.039 to 0.058 | |
+| Reads 763 files, 4 MB | 0.13 to 0.16 | 0.15 to 0.18 | 0.26 to 0.37 |
+| Reads 6,814 files, 1.5 GB | 4.8 to 8.0 | 5.9 to 8.1 | 6.5 to 10.4 |
+
+On the large job, `zenith exec` took 0.1 to 1.8 s longer in each run. Only its time includes the daemon's exit, with the last cache writes and
+the release of 1.5 GB of pages. That is the likely cause, but it was not measured separately.
