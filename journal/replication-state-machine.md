@@ -34,6 +34,9 @@ The bugs are put back by a textual patch at configure time, so the library has n
 | Z3, confirmations are not recorded | The simulation | Seed 9 |
 | Z4 | The simulation | Seed 56 |
 
+The seeds on this page are those of the first version. It drew random numbers twice in each of three expressions, whose order of evaluation is unspecified, so the
+ASan build ran other executions. Fixing that renumbered them.
+
 ## What the simulation found
 
 The first two are in 0.4.0's rules too. The old model ran two origins only without a lost disk.

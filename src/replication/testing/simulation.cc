@@ -41,7 +41,8 @@ bool Simulation::DrawChance(int percent) {
 
 Duration Simulation::DrawDelay() {
   if (!random_) return 1ms;
-  return 1ms * ((*random_)() % (DrawChance(3) ? 2000 : 30));
+  const int max_delay_ms = DrawChance(3) ? 2000 : 30;
+  return 1ms * ((*random_)() % max_delay_ms);
 }
 
 int Simulation::FindNode(const std::string& url) const { return std::stoi(url); }
