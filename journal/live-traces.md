@@ -33,6 +33,20 @@ whose workers arrive 3 s apart, on a machine too busy for times.
 
 In three runs of a variant that the site had run, no job received a live trace.
 
+## Times
+
+The same command with `--files 60000 --tree-files 130000 --cores-per-worker 8 --publish-delay 4`, on an idle VM with 32 cores of an AMD EPYC. Medians and ranges of
+three alternating runs, with no other change between the commits.
+
+| | ea4bc737 | a4548032 |
+|---|---|---|
+| Unseen variant, the worker that arrives 3 s later, s | 4.45 (3.93 to 5.86) | 2.16 (2.05 to 2.30) |
+| Unseen variant, the first worker, s | 4.77 (4.55 to 5.53) | 4.86 (4.67 to 5.04) |
+| Unseen variant, LAN MB of both | 1,216 | 1,090 |
+| Seen variant, the later worker, s | 1.47 (1.42 to 2.41) | 1.39 (1.30 to 1.56) |
+
+The later worker takes 1.55 times as long as with a learned trace, down from 3.0. The target of 1.2 is missed: it ends within 0.4 s of the first worker.
+
 ## Limits
 
 A follower cannot pass its source. One that arrives 3 s after the first job ends with that job at best, so it is as fast as a job with a learned trace only if
