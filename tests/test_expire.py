@@ -73,7 +73,19 @@ def test_publish_time_that_gc_has_expired_is_not_guessed(cluster, tmp_path):
         cluster.publish(source / f"v{index}", f"sw/nightly/v{index}")
     cluster.run_publisher_command("gc", "--keep=0")
     assert "gc has expired" in get_refusal(cluster, "expire", "sw/nightly", "--older-than=30d")
-    assert run_expire(cluster, "--keep-last=1")["expired_paths"] == ["/sw/nightly/v1"]
+    assert "cannot tell whether" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+    result = run_expire(cluster, "--keep-last=1", "--sort-by=name")
+    assert result["expired_paths"] == ["/sw/nightly/v1"]
+
+
+def test_rollback_from_an_expired_revision_gives_no_age(cluster):
+    cluster.publish(RELEASE, "other", "--tag=oldest")
+    publish_nightlies(cluster, "123")
+    revision = cluster.origin.get_revision()
+    run_expire(cluster, "--keep-last=2")
+    cluster.run_publisher_command("rollback", revision, "--force")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert "a rollback restored it" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
 
 
 @pytest.mark.parametrize("link_path, target", [

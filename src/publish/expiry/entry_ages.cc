@@ -87,10 +87,15 @@ Status LoadPublishTimes(const TreeReader& reader, const Manifest& head,
     for (DatedEntry* dated : std::exchange(undated, {})) {
       const std::span name(&dated->entry->name, 1);
       const auto restored_revision = FindRestoredRevision(log, JoinTreePaths(directory_path, name));
-      if (record.revision <= dated->max_revision && restored_revision &&
-          (*restored_revision < records.front().revision ||
-           std::ranges::binary_search(records, *restored_revision, {},
-                                      &RevisionRecord::revision))) {
+      if (record.revision <= dated->max_revision && restored_revision) {
+        if (*restored_revision > records.front().revision &&
+            !std::ranges::binary_search(records, *restored_revision, {},
+                                        &RevisionRecord::revision)) {
+          return FailedPreconditionError(
+              "cannot tell when {} was published, because gc has expired revision {}, from which a "
+              "rollback restored it; nothing was changed; give --sort-by name or --sort-by mtime",
+              Quote(dated->entry->name), *restored_revision);
+        }
         dated->max_revision = *restored_revision;
       }
       if (record.revision > dated->max_revision) {
@@ -114,11 +119,12 @@ Status LoadPublishTimes(const TreeReader& reader, const Manifest& head,
 }
 
 // Fails unless the records show that `older` precedes `newer`. Within one revision, their names and
-// mtimes must agree.
+// mtimes must agree, and no expired revision may have published either: a hotfix changes an mtime.
 Status CheckOrder(const DatedEntry& older, const DatedEntry& newer, AgeOrder order) {
   if (order == AgeOrder::kName || older.revision < newer.revision ||
       (older.entry->mtime < newer.entry->mtime &&
-       (order == AgeOrder::kMtime || HasLowerName(older, newer)))) {
+       (order == AgeOrder::kMtime ||
+        (older.min_unix_seconds == older.max_unix_seconds && HasLowerName(older, newer))))) {
     return OkStatus();
   }
   return FailedPreconditionError(
