@@ -81,3 +81,9 @@ about two of the tunnel's packets, for 500 connections.
 - **A paused proxy cost 6 s more,** in a simulation of 200. Followers never use the proxies, so each new grantee discovered the pause anew. A worker now demotes a proxy
   that leaves its announcement unanswered for 1.2 s while the other answers: 1.7 s more. That covers only the two trackers among a site's proxies.
 - Waiting 100 ms for the first peer's inventory cost workers behind a blocked port 4% of a job of 1 s. It is now 30 ms.
+
+## A test that needed more uploads
+
+The test in which four workers read from two holders while the proxy is paused failed in 3 of about 60 runs under load, always in the first reader. That one
+knows only the holders, which have five uploads of a block left, and the other readers' hedges can use those up. The test now has four holders, and passed
+120 of 120 runs. It therefore rarely reaches the limit. Without a proxy, a worker whose peers have used their uploads still gets `EIO`.

@@ -49,6 +49,11 @@ The linked entries have the methods. Unless stated, a result is the median of th
 | A cold worker after 30 releases with deltas, within 1.1 times | Bytes 0.97, time 1.07 (loaded machine, seven runs) |
 | A small publish behind a large one within 2 s | [0.33 to 0.76 s instead of 24](upload-copies.md), behind 306 MB on a loaded machine. Not measured at 100 million files. |
 | A cleanly stopped replica votes within 5 s | [0.2 s at 8 million files](clean-stop.md), in one run. It still needs one `stat` per object. |
+| 32 simultaneous workers behind a saturated proxy: twice a lone worker, 1.5 copies | [1.4 times and 1.17 copies](block-claims.md), on a loaded machine |
+| A proxy is killed or paused: 2 s more, 1.1 times the WAN bytes | [0.2 and 1.3 s, and no further bytes](siblings.md), for 12 workers of 78 MB |
+| At most 20% of the peers' bytes leave a rack | 13 to 15% with two racks |
+| The last of 120 proxies has a push within 1.3 times the links' bound | [1.16 to 1.25](replica-balancing.md), or 2.1 to 2.5 with one overloaded replica |
+| `zenith exec` adds at most 0.2 s | [For a small job](pilot-jobs.md). A job of 1.5 GB took 0.1 to 1.8 s longer, on a loaded machine. |
 
 The missed ones:
 
@@ -62,6 +67,11 @@ The missed ones:
 | 18 MB of LAN bytes for SciPy's patch releases; all four pairs after a first release | [30.3](deltas.md); and 33 to 51 MB | Recompiled code, and traces that name whole chunks. Keeping a first release's layout costs a cold worker 27%. |
 | A publish with deltas within 1.5 times | 1.7 for SciPy's patch releases, and 1.1 to 1.44 otherwise | The predecessor's download does not overlap the matching |
 | A site's WAN bytes within 1.5 times its need | Pushes of 34 to 97 MB with the predecessor | Proxies cache whole packs, and untraced files have no deltas |
+| 300 scattered files in half the time, with 15 MB on the LAN | [0.8 of the time](early-ranges.md). The LAN bytes are unchanged. | Serial round trips |
+| Up to 5,000 simultaneous mounts within 3 times a lone worker | [80 real mounts took 2.2 and 5.7 times](block-claims.md), in two runs. The simulation gives 0.9 for that case, so its 1.6 for 5,000 is not trusted. | Waits for grants time out. Packet loss is suspected, and is not simulated. |
+| Peers cost nothing at an idle proxy | 6 to 12% slower, with overlapping ranges | Not examined |
+| An unseen variant that arrives 3 s after its first job, within 1.2 times a seen one | [1.55](live-traces.md) | A follower cannot overtake the first job |
+| An export at the link's rate | [51 to 66 s for a SquashFS image of 1.5 GB](exports.md), on a loaded machine | Probably gzip |
 | `.ci/run` in 15 minutes on 32 cores | 16 minutes with a warm ccache, and over 25 with a cold one | clang-tidy and then the fuzzers take 8 minutes, and the tests of real time 5.5. [Unity builds](ci-determinism.md) were not built. |
 
 ## Not tried

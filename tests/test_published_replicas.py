@@ -251,7 +251,7 @@ def test_proxy_relays_only_to_exact_urls_under_a_trusted_root_key(cluster, repli
         wait_until(lambda: outsider.url in list_upstreams(proxy))
         change_replicas(cluster, remove=[outsider])
         wait_until(lambda: outsider.url not in list_upstreams(proxy))
-        # `outsider` itself answers 404, so this is the proxy's own status.
+        # `outsider` itself answers 404, so the proxy has not relayed this request to it.
         assert not (cluster.origin.directory / "status").exists()
         assert get_proxy_status_code(proxy, f"{outsider.url}/status") == 200
 
