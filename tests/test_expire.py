@@ -78,6 +78,15 @@ def test_publish_time_that_gc_has_expired_is_not_guessed(cluster, tmp_path):
     assert result["expired_paths"] == ["/sw/nightly/v1"]
 
 
+def test_hotfix_in_an_expired_revision_does_not_make_an_entry_newer(cluster):
+    publish_nightlies(cluster, "12")
+    cluster.publish(RELEASE, "sw/nightly/3", "--tag=release")
+    cluster.publish({"hotfix": "1"}, "sw/nightly/1", "--overlay")
+    publish_nightlies(cluster, "4")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert "cannot tell whether" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=2")
+
+
 def test_rollback_from_an_expired_revision_gives_no_age(cluster):
     cluster.publish(RELEASE, "other", "--tag=oldest")
     publish_nightlies(cluster, "123")
