@@ -17,6 +17,8 @@ hashes patched the truncation.
   have admitted a wide rollback. Only `remove-subdirectories` yields to another rule, where the directory is emptied or is no directory any more.
 - **`trailing-slash` now covers replacements.** It was needed only for `rm`, since other rules caught `--path nightly/$UNSET`. But those are exactly
   the rules that a nightly job allows.
+- **`remove-root` covers `cp`.** A review found that a job with `--allow overwrite,remove-subdirectories` could replace the whole tree by
+  `cp app /$UNSET`, although the same `publish` was refused.
 - Relaxing the rules until the six workflows pass without any option was rejected. `rm nightly/DATE/` and `rm nightly/$UNSET` are the same command
   on the same kind of tree, and so are a renamed library and a file that `tar` could not read.
 - `--force` stays, as the set of all rules, because released scripts use it.
@@ -39,7 +41,8 @@ that spans the upgrade conflicts with any change of that revision in its directo
 | Latest change | A hotfix, which would make an old release evict a newer one |
 | The revision that created or replaced it | Revisions that `gc` has expired, and one revision with many entries |
 
-The last is the default, because it knows when it fails: each entry gets an interval, and a limit inside an interval is refused. The operations
+The last is the default, because it knows when it fails: each entry gets an interval, and a limit inside an interval is refused
+([four histories](bugs/expire-removes-newer-entry.md) first escaped that). The operations
 say which revisions concern the directory, so no other tree is loaded. A time of first publication in each directory entry would outlast `gc`, but
 equal content would no longer give equal catalogs.
 

@@ -53,6 +53,8 @@ def test_allowed_rule_does_not_let_an_unset_variable_replace_the_parent(cluster,
     assert list_names(cluster, "nightly/Mon") == ["arm-gcc14", "x86-gcc14"]
     assert get_violated_rules(cluster, *arguments, "--path=nightly/") == ["trailing-slash"]
     assert get_violated_rules(cluster, *arguments, "--path=/") == ["remove-root"]
+    assert get_violated_rules(cluster, "cp", "nightly/Mon", "/",
+                              "--allow=overwrite,remove-subdirectories") == ["remove-root"]
     assert get_violated_rules(cluster, "publish", "--symlink=nightly/=/usr",
                               "--allow=change-type,broken-symlink") == ["trailing-slash"]
     cluster.run_publisher_command("publish", "--symlink=nightly/Tue=Mon", "--allow=change-type")

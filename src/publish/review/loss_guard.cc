@@ -28,9 +28,12 @@ struct RuleInput : PathDifference {
 // Each of these returns the rest of a sentence whose subject is the path, or "" if its rule holds.
 
 StatusOr<std::string> DescribeRootRemoval(const RuleInput& input) {
-  const bool is_replaced = input.operation.type == Type::kPut && input.loses_most_subdirectories;
-  return (input.IsRemoval() || is_replaced) && input.operation.path.empty() ? "is the whole tree"
-                                                                            : "";
+  const Operation& operation = input.operation;
+  // A copy to its own path is a rollback, which has its own rule.
+  const bool is_copy = operation.type == Type::kCopy && operation.source_path != operation.path;
+  const bool is_replaced =
+      (operation.type == Type::kPut || is_copy) && input.loses_most_subdirectories;
+  return (input.IsRemoval() || is_replaced) && operation.path.empty() ? "is the whole tree" : "";
 }
 
 StatusOr<std::string> DescribeEmptiedDirectory(const RuleInput& input) {
