@@ -88,6 +88,26 @@ class HttpOriginClient final : public OriginClient {
     return bytes;
   }
 
+  StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
+                                       uint64_t size) override {
+    HttpClientRequest request;
+    request.url = options_.url + MakeObjectUrlPath(object.hash);
+    request.range = {offset, size};
+    request.max_response_bytes = object.size;
+    std::string bytes;
+    ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
+      ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
+                              http_->Send(request, options_.stop_token));
+      ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+      bytes = std::move(response.body);
+      return OkStatus();
+    }));
+    if (bytes.size() == size) return bytes;
+    // A reverse proxy may ignore the range.
+    if (bytes.size() == object.size) return bytes.substr(offset, size);
+    return DataLossError("{}: received {} bytes, expected {}", request.url, bytes.size(), size);
+  }
+
   StatusOr<std::string> GetTraceIndex() override { return GetDocument(kTracesUrlPath); }
   StatusOr<std::string> GetServerStatus() override { return GetDocument(kStatusUrlPath); }
 

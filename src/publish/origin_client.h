@@ -69,6 +69,10 @@ class OriginClient {
   // Downloads an object, such as a catalog of the base revision, and verifies it.
   virtual StatusOr<std::string> GetObject(const ObjectRef& object) = 0;
 
+  // Downloads `size` bytes at `offset` in an object. The caller must verify them.
+  virtual StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
+                                               uint64_t size) = 0;
+
   // Makes one attempt to download the encoded TraceIndex.
   virtual StatusOr<std::string> GetTraceIndex() = 0;
   // Likewise for the JSON object of /status, which is not authenticated.

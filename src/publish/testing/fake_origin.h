@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -21,6 +22,12 @@ class FakeOrigin : public OriginClient {
   const Manifest& base_manifest() const override { return manifest_; }
   StatusOr<Manifest> FetchCurrentManifest() override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
+  StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
+                                       uint64_t size) override {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, GetObject(object));
+    range_bytes_ += size;
+    return bytes.substr(offset, size);
+  }
   StatusOr<std::string> GetTraceIndex() override { return trace_index_; }
   StatusOr<std::string> GetServerStatus() override { return R"({"can_purge_deltas":true})"; }
   StatusOr<std::vector<std::vector<Extent>>> FindContent(std::span<const Hash> hashes) override;
@@ -46,6 +53,8 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> ReadContent(const Entry& file);
 
   const PrivateKey& root_key() const { return root_key_; }
+  // The total size of the results of GetObjectRange.
+  uint64_t range_bytes() const { return range_bytes_; }
   MemoryObjectStore& objects() { return objects_; }
   void SetTraceIndex(std::string encoded) { trace_index_ = std::move(encoded); }
   // Makes every later upload fail.
@@ -63,6 +72,7 @@ class FakeOrigin : public OriginClient {
   std::map<Hash, std::vector<Extent>> copies_;
   Status upload_error_;
   std::string trace_index_;
+  std::atomic<uint64_t> range_bytes_ = 0;
 };
 
 }  // namespace zenith
