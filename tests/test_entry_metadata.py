@@ -142,7 +142,8 @@ def test_links_survive_a_reload_and_a_purge(cluster, source):
 def test_warm_use_sends_no_request(cluster, source):
     subprocess.check_call(["cp", "/bin/true", source / "program"])
     cluster.publish(source, "app")
-    tree, mount = get_current_tree(cluster), cluster.mounts[0]
+    mount = cluster.start_mount("--no-prefetch")  # The preloader's requests arrive at any time.
+    tree = get_current_tree(cluster)
     assert list_attributes(tree) == ATTRIBUTES
 
     def count_requests(command):

@@ -192,6 +192,14 @@ def test_bad_input_names_its_cause_and_starts_nothing(node, options, path, messa
     assert node.run(f"ls; {LIST_PROCESSES}") == "root.pub"
 
 
+def test_command_works_with_closed_standard_descriptors(node):
+    closing = "<&- >&- 2>&-"
+    node.run(f"{make_exec(node, '--tag absent')} touch /var/tmp/started {closing}", 1)
+    job = f"test ! -e /dev/fd/1 && cp {PATH}/app/file /var/tmp/copy"
+    node.run(f"{make_exec(node)} sh -c '{job}' {closing}")
+    assert node.run(f"cat /var/tmp/copy; test ! -e /var/tmp/started; {LIST_PROCESSES}") == "one"
+
+
 def test_refusal_of_fuse_or_user_namespaces_names_it_and_the_alternative(node):
     no_namespaces = f"{USER} bwrap --unshare-user --disable-userns --dev-bind / /"
     output = node.run(f"{make_exec(node, caller=no_namespaces)} true", expected_exit_code=1)

@@ -150,6 +150,16 @@ StatusOr<int> RunKeeper(MountOptions mount, const Job& job, pid_t caller_pid) {
   return wait_status.value_or(kFailureWaitStatus);
 }
 
+// Fills the closed standard descriptors, which stay closed for the job. Otherwise the start pipe
+// could get their numbers, and receive error messages.
+void ReserveStandardDescriptors() {
+  FileDescriptor file;
+  do {
+    file.Release();
+    file.Reset(open("/dev/null", O_RDWR | O_CLOEXEC));
+  } while (file.is_valid() && file.get() <= STDERR_FILENO);
+}
+
 // A terminal sends these to its whole foreground process group, which includes the job.
 bool IsFromTerminal(const siginfo_t& signal) {
   return signal.si_code == SI_KERNEL &&
@@ -160,6 +170,7 @@ bool IsFromTerminal(const siginfo_t& signal) {
 
 Status RunJobWithMount(MountOptions mount, std::optional<uint64_t> revision,
                        const std::vector<std::string>& command_line) {
+  ReserveStandardDescriptors();
   Job job = {revision, command_line};
   const sigset_t signals = MakeForwardedSignalSet();
   pthread_sigmask(SIG_BLOCK, &signals, &job.blocked_signals);
