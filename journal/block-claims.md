@@ -86,4 +86,4 @@ about two of the tunnel's packets, for 500 connections.
 
 The test in which four workers read from two holders while the proxy is paused failed in 3 of about 60 runs under load, always in the first reader. That one
 knows only the holders, which have five uploads of a block left, and the other readers' hedges can use those up. The test now has four holders, and passed
-120 of 120 runs. It therefore rarely reaches the limit. Without a proxy, a worker whose peers have used their uploads still gets `EIO`.
+120 of 120 runs. It therefore rarely reaches the limit. That hid [a bug](bugs/peers-refuse-the-last-source.md), which is fixed, and the test has two holders again.

@@ -149,8 +149,7 @@ def test_hot_packs_spread_to_siblings_without_crossing_the_wan_again(cluster, ex
 @pytest.mark.sanitizers
 def test_peers_carry_the_bytes_and_their_failure_is_harmless(cluster, expected):
     proxy = cluster.start_proxy("--peer-threshold", "0")
-    # Each sends a block three times, and the first reader below knows no other source.
-    holders = [cluster.start_mount("--peer-listen", "127.0.0.1:0") for _ in range(4)]
+    holders = [cluster.start_mount("--peer-listen", "127.0.0.1:0") for _ in range(2)]
     assert read_concurrently(holders) == [expected] * len(holders)
     last_mount, *mounts = [start_introduced_mount(cluster, "release/lib/00") for _ in range(5)]
     proxy.send_signal(signal.SIGSTOP)

@@ -84,6 +84,7 @@ struct PeerClient::Fetch final : ScheduledFetch, FetchCall, std::enable_shared_f
   Fetcher::BytesCallback callback;  // Empty once it has run.
   bool is_announced = false;
   std::weak_ptr<FetchCall> proxy_call;
+  Status proxy_error;
   std::vector<std::weak_ptr<HttpCall>> peer_calls;
 };
 
@@ -142,6 +143,11 @@ void PeerClient::SendClaim(Claim claim) {
   });
 }
 
+void PeerClient::FailFetch(const ScheduledFetchPointer& scheduled_fetch) {
+  Fetch& fetch = static_cast<Fetch&>(*scheduled_fetch);
+  fetch.PostIfPending([&fetch] { fetch.Finish(fetch.proxy_error); });
+}
+
 bool PeerClient::AreProxiesMissing(MonotonicTime now) const {
   return now - proxies_.GetLastMissTime() < fetch_tuning::kDeliveryLifetime;
 }
@@ -197,7 +203,7 @@ void PeerClient::RequestBlocks(const ScheduledFetchPointer& scheduled_fetch,
   PeerMetrics::Get().requests.Increment();
   std::erase_if(fetch->peer_calls, [](const auto& call) { return call.expired(); });
   fetch->peer_calls.push_back(
-      http_->Start(MakeBlocksRequest(request->peer->address, request->blocks),
+      http_->Start(MakeBlocksRequest(request->peer->address, request->blocks, request->is_required),
                    std::bind_front(&PeerClient::HandlePeerResponse, this, fetch, request)));
 }
 
@@ -234,7 +240,10 @@ void PeerClient::HandleProxyResult(const FetchPointer& fetch, const BlockRequest
                              request->blocks.front().hash != fetch->assembly.object().hash;
   if (result.ok() && !is_whole_pack)
     return EndRequest(fetch, request, request->blocks, result->bytes);
-  fetch->Finish(result);
+  fetch->proxy_error = result.status();
+  // Any other error is an answer, such as that the object does not exist.
+  if (!absl::IsUnavailable(result.status()) && !absl::IsDeadlineExceeded(result.status()))
+    fetch->Finish(result);
   EndRequest(fetch, request, {}, {});
 }
 

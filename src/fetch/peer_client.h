@@ -31,6 +31,7 @@ class PeerClient final : private PeerNetwork {
                      const BlockRequestPointer& request) override;
   void RequestInventory(const PeerPointer& peer, bool is_long_poll) override;
   void SendClaim(Claim claim) override;
+  void FailFetch(const ScheduledFetchPointer& fetch) override;
   bool AreProxiesMissing(MonotonicTime now) const override;
 
   void Advance();

@@ -16,6 +16,7 @@ struct BlockRequest {
   bool is_transferred = false;
   bool is_delivered = false;  // The response had status 200.
   bool is_late = false;
+  bool is_required = false;  // See kRequiredHeader.
 };
 using BlockRequestPointer = std::shared_ptr<BlockRequest>;
 
@@ -30,8 +31,11 @@ struct ScheduledFetch {
   std::vector<BlockRequestPointer> requests;  // In progress, the oldest first.
   std::vector<PeerPointer> asked_peers;       // Those in `requests`, and those that lack a block.
   MonotonicTime start_time;
-  std::optional<MonotonicTime> far_time;  // From when peers in other racks may be asked.
-  bool lacks_holder = false;              // Spares the search until an inventory changes.
+  std::optional<MonotonicTime> far_time;      // From when peers in other racks may be asked.
+  bool lacks_holder = false;                  // Spares the search until an inventory changes.
+  std::optional<MonotonicTime> refusal_time;  // Of the oldest refusal in `asked_peers`.
+  bool is_required = false;                   // See kRequiredHeader.
+  std::optional<MonotonicTime> failure_time;  // When it fails. Set once the proxies have failed.
 
   // These belong to ClaimPolicy.
   std::optional<MonotonicTime> wait_time;    // Since when it needs a grant.
@@ -54,6 +58,9 @@ class PeerNetwork {
   virtual void RequestInventory(const PeerPointer& peer, bool is_long_poll) = 0;
   // HandleAssignment.
   virtual void SendClaim(Claim claim) = 0;
+  // The proxies have failed `fetch`, and no peer can deliver it. May be repeated until the fetch
+  // `is_finished`.
+  virtual void FailFetch(const ScheduledFetchPointer& fetch) = 0;
 
   // True if the proxies have lately answered only after a fetch of their own.
   virtual bool AreProxiesMissing(MonotonicTime now) const = 0;

@@ -7,8 +7,13 @@ namespace {
 
 using namespace fetch_tuning;  // NOLINT(google-build-using-namespace)
 
+const BlockRequest* FindProxyRequest(const ScheduledFetch& fetch) {
+  const auto found = std::ranges::find(fetch.requests, nullptr, &BlockRequest::peer);
+  return found == fetch.requests.end() ? nullptr : found->get();
+}
+
 bool IsRequestedFromProxies(const ScheduledFetch& fetch) {
-  return std::ranges::count(fetch.requests, nullptr, &BlockRequest::peer) > 0;
+  return FindProxyRequest(fetch) != nullptr;
 }
 
 int64_t CountMissingBytes(const ScheduledFetch& fetch) {
@@ -29,6 +34,11 @@ std::optional<MonotonicTime> PeerScheduler::Advance(MonotonicTime now) {
   Pass pass = BeginPass(now);
   std::vector<ScheduledFetchPointer> fetching_fetches;
   for (const ScheduledFetchPointer& fetch : fetches_) {
+    HandleStall(*fetch, now);
+    if (fetch->failure_time && (now >= *fetch->failure_time || !MayPeerDeliver(*fetch))) {
+      network_.FailFetch(fetch);
+      continue;
+    }
     if (fetch->requests.empty() || IsLate(*fetch, now)) AssignFetch(fetch, pass);
     if (!IsRequestedFromProxies(*fetch)) continue;
     fetching_fetches.push_back(fetch);
@@ -68,23 +78,53 @@ bool PeerScheduler::IsLate(const ScheduledFetch& fetch, MonotonicTime now) const
                                        policy_.GetHedgeDelay(latest.ticket.size, fetch.is_demand);
 }
 
+// A fetch that no other source completes returns to the peers that have refused it.
+void PeerScheduler::HandleStall(ScheduledFetch& fetch, MonotonicTime now) {
+  const BlockRequest* request = FindProxyRequest(fetch);
+  const bool are_proxies_stalled =
+      fetch.failure_time || (request && now - request->ticket.start_time >= kRequiredDelay);
+  if (are_proxies_stalled) peer_set_.RestoreUnusedPeers(now);
+  if (!fetch.refusal_time || (now - *fetch.refusal_time < kRequiredDelay && !fetch.failure_time))
+    return;
+  if (are_proxies_stalled) proxy_stall_end_time_ = now + kDeliveryLifetime;
+  fetch.is_required = true;
+  fetch.refusal_time.reset();
+  std::erase_if(fetch.asked_peers, [&](const PeerPointer& peer) {
+    return std::ranges::count(fetch.requests, peer, &BlockRequest::peer) == 0;
+  });
+  fetch.lacks_holder = false;
+}
+
+bool PeerScheduler::MayPeerDeliver(const ScheduledFetch& fetch) const {
+  return !fetch.requests.empty() ||
+         std::ranges::any_of(peer_set_.peers(), [&](const PeerPointer& peer) {
+           return !peer->has_answered ||
+                  peer->inventory.CountHeldBytes(fetch.object, fetch.missing_blocks) > 0;
+         });
+}
+
 void PeerScheduler::AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass) {
   const bool is_hedge = !fetch->requests.empty();
-  const bool is_urgent =
-      is_hedge || fetch->is_demand || pass.now - fetch->start_time > kMaxPeerQueueTime;
+  const bool is_urgent = is_hedge || fetch->is_demand || fetch->failure_time ||
+                         pass.now - fetch->start_time > kMaxPeerQueueTime;
   if (!is_urgent && !policy_.peer_load().HasRoom()) return;
   if (is_hedge && !std::exchange(fetch->requests.back()->is_late, true)) {
     if (const PeerPointer& peer = fetch->requests.back()->peer; peer && peer->is_responsive)
       peer->Suspend();
   }
   // Peers may fail together, so the proxies are the third source at the latest.
-  const bool may_ask_peer = fetch->requests.size() < (pass.needs_grants ? kMaxRequestsPerFetch : 2);
+  const bool may_ask_peer = fetch->requests.size() < (pass.needs_grants || fetch->failure_time ||
+                                                              IsRequestedFromProxies(*fetch)
+                                                          ? kMaxRequestsPerFetch
+                                                          : 2);
   const PeerPolicy::Choice choice =
       may_ask_peer ? ChooseSource(*fetch, is_urgent, pass) : PeerPolicy::Choice();
   pass.lacks_holder |= !choice.has_holder || (choice.peer == nullptr && pass.has_near_peer);
   if (choice.peer != nullptr && (is_hedge || choice.source == PeerPolicy::Source::kPeer))
     return RequestFromPeer(fetch, choice.peer, pass.now);
-  if (choice.source == PeerPolicy::Source::kQueue || IsRequestedFromProxies(*fetch)) return;
+  if (choice.source == PeerPolicy::Source::kQueue || IsRequestedFromProxies(*fetch) ||
+      fetch->failure_time)
+    return;
   if (pass.needs_grants) return RequestWithGrant(fetch, pass);
   if (is_urgent || !pass.has_proxy_window || policy_.proxy_load().HasRoom())
     RequestFromProxies(fetch, fetch->missing_blocks, pass.now);
@@ -99,7 +139,7 @@ PeerPolicy::Choice PeerScheduler::ChooseSource(ScheduledFetch& fetch, bool is_ur
        .blocks = fetch.missing_blocks,
        .is_urgent = is_urgent,
        .allows_far_peers = !pass.has_near_peer || (fetch.far_time && pass.now >= *fetch.far_time),
-       .allows_proxies = !pass.needs_grants,
+       .allows_proxies = !pass.needs_grants && !fetch.failure_time,
        .excluded_peers = fetch.asked_peers});
   fetch.lacks_holder = !choice.has_holder;
   if (choice.has_holder && !fetch.far_time)
@@ -121,6 +161,7 @@ void PeerScheduler::RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& p
 void PeerScheduler::RequestFromPeer(const ScheduledFetchPointer& fetch, const PeerPointer& peer,
                                     MonotonicTime now) {
   const auto request = std::make_shared<BlockRequest>(BlockRequest{peer});
+  request->is_required = fetch->is_required || now < proxy_stall_end_time_;
   uint64_t size = 0;
   for (const BlockRange& block : fetch->missing_blocks) {
     if (peer->inventory.CountHeldBytes(fetch->object, {&block, 1}) == 0) continue;
@@ -165,6 +206,7 @@ void PeerScheduler::EndRequest(ScheduledFetch& fetch, const BlockRequestPointer&
   });
   if (const PeerPointer& peer = request->peer; peer != nullptr) {
     const bool is_complete = blocks.size() == request->blocks.size();
+    if (!is_complete && request->is_delivered && !fetch.refusal_time) fetch.refusal_time = now;
     if (is_complete || !request->is_delivered) {
       std::erase(fetch.asked_peers, peer);
       fetch.lacks_holder = false;
@@ -175,7 +217,10 @@ void PeerScheduler::EndRequest(ScheduledFetch& fetch, const BlockRequestPointer&
     if (!blocks.empty()) {
       peer_delivery_time_ = peer->use_time = now;
       claims_.RecordPeerDelivery();
+      if (fetch.failure_time) fetch.failure_time = now + kLastPeerTimeout;
     }
+  } else if (blocks.empty()) {
+    fetch.failure_time = now + kLastPeerTimeout;
   }
   fetch.is_finished |= fetch.missing_blocks.empty();
 }

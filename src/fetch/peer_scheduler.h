@@ -32,7 +32,8 @@ class PeerScheduler {
 
   // A request that is not `is_delivered` has failed, or was refused or cancelled.
   void EndTransfer(BlockRequest& request, bool is_delivered, MonotonicTime now);
-  // `blocks` are those that have arrived intact.
+  // `blocks` are those that have arrived intact. If the proxies have delivered none, the fetch is
+  // left to the peers.
   void EndRequest(ScheduledFetch& fetch, const BlockRequestPointer& request,
                   std::span<const BlockRange> blocks, MonotonicTime now);
 
@@ -58,6 +59,8 @@ class PeerScheduler {
   };
 
   Pass BeginPass(MonotonicTime now);
+  void HandleStall(ScheduledFetch& fetch, MonotonicTime now);
+  bool MayPeerDeliver(const ScheduledFetch& fetch) const;
   void AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass);
   bool IsLate(const ScheduledFetch& fetch, MonotonicTime now) const;
   PeerPolicy::Choice ChooseSource(ScheduledFetch& fetch, bool is_urgent, const Pass& pass);
@@ -76,7 +79,8 @@ class PeerScheduler {
   PeerPolicy policy_;
   ClaimPolicy claims_;
   std::optional<MonotonicTime> peer_delivery_time_;
-  bool is_overdue_ = false;  // In the last pass, a fetch was.
+  MonotonicTime proxy_stall_end_time_;  // Until then, every request to a peer `is_required`.
+  bool is_overdue_ = false;             // In the last pass, a fetch was.
 };
 
 }  // namespace zenith

@@ -72,12 +72,16 @@ void PeerServer::RecordDownload(const Hash& object, std::span<const BlockRange> 
     responder.Send(ServeInventory(from_index));
 }
 
-bool PeerServer::TakeUpload(const Hash& block) {
+bool PeerServer::TakeUpload(const Hash& block, bool is_required) {
   const uint64_t purge_revision = GetPurgeRevision();
   MutexLock lock(mutex_);
   Offer* found = offers_.Find(block.GetPrefix());
-  if (found == nullptr || found->upload_count == fetch_tuning::kMaxUploadsPerBlock) return false;
-  ++found->upload_count;
+  if (found == nullptr) return false;
+  if (found->upload_count < fetch_tuning::kMaxUploadsPerBlock) {
+    ++found->upload_count;
+  } else if (!is_required) {
+    return false;
+  }
   const Offer offer = *found;
   lock.unlock();
   return offer.purge_revision == purge_revision &&
@@ -150,11 +154,12 @@ void PeerServer::HandleBlocksRequest(const HttpRequest& request, const HttpRespo
   }
   if (buffered_bytes_ > max_buffered_bytes_ || !ReserveUpload(0))
     return responder.Send(MakeLimitResponse());
+  const bool is_required = request.headers.Contains(kRequiredHeader);
   std::string included;
   std::vector<ObjectRef> offered_blocks;
   uint64_t offered_bytes = 0;
   for (const ObjectRef& block : *blocks) {
-    included += TakeUpload(block.hash) ? '1' : '0';
+    included += TakeUpload(block.hash, is_required) ? '1' : '0';
     if (included.back() == '0') continue;
     offered_blocks.push_back(block);
     offered_bytes += block.size;

@@ -15,7 +15,8 @@
 namespace zenith {
 
 // Uploads use two threads, a bounded amount of memory and a bounded rate, past which a request is
-// refused at once. Each downloaded block is sent at most kMaxUploadsPerBlock times. The latest
+// refused at once. Each downloaded block is sent at most kMaxUploadsPerBlock times, except to
+// workers that have no other source. The latest
 // downloads are served from memory, so a block is available before it is in the cache.
 //
 // The cache may hold purged content, and a purge list does not name its blocks. So only recent
@@ -57,7 +58,7 @@ class PeerServer {
   };
 
   // Returns false unless `block` may be sent, and else counts an upload of it.
-  bool TakeUpload(const Hash& block);
+  bool TakeUpload(const Hash& block, bool is_required);
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
   void HandleInventoryRequest(const HttpRequest& request, const HttpResponder& responder);
   HttpResponse ServeInventory(uint64_t from_index);

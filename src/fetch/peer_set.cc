@@ -45,8 +45,18 @@ void PeerSet::RecordFailure(const Peer& peer, MonotonicTime now) {
 }
 
 void PeerSet::RemoveUnusedPeers(MonotonicTime now) {
-  std::erase_if(peers_,
-                [&](const PeerPointer& peer) { return now - peer->use_time >= kPeerExpiryTime; });
+  std::erase_if(peers_, [&](const PeerPointer& peer) {
+    if (now - peer->use_time < kPeerExpiryTime) return false;
+    std::erase_if(unused_peers_, [&](const auto& other) { return other.address == peer->address; });
+    if (peer->has_answered) unused_peers_.push_front({peer->address, peer->is_near});
+    if (unused_peers_.size() > kMaxPeers) unused_peers_.pop_back();
+    return true;
+  });
+}
+
+void PeerSet::RestoreUnusedPeers(MonotonicTime now) {
+  for (; !unused_peers_.empty() && peers_.size() < kMaxPeers; unused_peers_.pop_front())
+    AddPeer(unused_peers_.front(), /*is_overdue=*/false, now);
 }
 
 bool PeerSet::HasNearPeer() const {

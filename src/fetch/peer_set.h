@@ -1,6 +1,8 @@
 // The peers from which a worker may fetch.
 #pragma once
 
+#include <deque>
+
 #include "base/recent_map.h"
 #include "fetch/peer_policy.h"
 
@@ -17,6 +19,8 @@ class PeerSet {
   // Drops `peer`, and refuses its address for a while.
   void RecordFailure(const Peer& peer, MonotonicTime now);
   void RemoveUnusedPeers(MonotonicTime now);
+  // Adds the latest of those again. For use while the proxies stall, and so introduce nobody.
+  void RestoreUnusedPeers(MonotonicTime now);
 
   void RecordAnswer() { usable_end_time_ = MonotonicTime::max(); }
   // True if a peer has answered since the set was last empty, or the first have only just been
@@ -31,6 +35,7 @@ class PeerSet {
   PeerPointer FindReplaceablePeer(bool is_for_near_peer, bool is_overdue, MonotonicTime now) const;
 
   std::vector<PeerPointer> peers_;
+  std::deque<Introduction> unused_peers_;  // At most kMaxPeers, the latest first.
   MonotonicTime usable_end_time_;
   RecentMap<std::string, MonotonicTime> failure_times_{2048};
 };

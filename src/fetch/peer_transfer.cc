@@ -22,14 +22,17 @@ std::shared_ptr<FetchCall> FetchObjectOrBlocks(Fetcher& fetcher, const ObjectRef
              : fetcher.FetchBlocks(object, std::move(blocks), policy, std::move(callback));
 }
 
-HttpClientRequest MakeBlocksRequest(const std::string& address,
-                                    std::span<const BlockRange> blocks) {
-  return {.method = "POST",
-          .url = fmt::format("http://{}{}", address, kPeerBlocksUrlPath),
-          .body = EncodePrefetchHints(ListBlockReferences(blocks)),
-          .max_response_bytes = GetCoveredRange(blocks).size + kMaxErrorResponseBytes,
-          .allows_pooled_body = true,
-          .total_timeout = kBlocksTimeout};
+HttpClientRequest MakeBlocksRequest(const std::string& address, std::span<const BlockRange> blocks,
+                                    bool is_required) {
+  HttpClientRequest request{
+      .method = "POST",
+      .url = fmt::format("http://{}{}", address, kPeerBlocksUrlPath),
+      .body = EncodePrefetchHints(ListBlockReferences(blocks)),
+      .max_response_bytes = GetCoveredRange(blocks).size + kMaxErrorResponseBytes,
+      .allows_pooled_body = true,
+      .total_timeout = kBlocksTimeout};
+  if (is_required) request.headers.Add(kRequiredHeader, "1");
+  return request;
 }
 
 StatusOr<std::vector<BlockRange>> ListIncludedBlocks(std::span<const BlockRange> requested_blocks,

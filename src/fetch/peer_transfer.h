@@ -14,7 +14,8 @@ std::shared_ptr<FetchCall> FetchObjectOrBlocks(Fetcher& fetcher, const ObjectRef
                                                std::vector<BlockRange> blocks, FetchPolicy policy,
                                                Fetcher::BytesCallback callback);
 
-HttpClientRequest MakeBlocksRequest(const std::string& address, std::span<const BlockRange> blocks);
+HttpClientRequest MakeBlocksRequest(const std::string& address, std::span<const BlockRange> blocks,
+                                    bool is_required);
 
 // Returns those of `requested_blocks` that the headers of a peer's response claim to include.
 StatusOr<std::vector<BlockRange>> ListIncludedBlocks(std::span<const BlockRange> requested_blocks,

@@ -101,13 +101,18 @@ inline constexpr int kResponseTimesPerDemandHedge = 2;
 inline constexpr int kRoundTripsPerDemandHedge = 3;
 inline constexpr Duration kMinDemandHedgeDelay = 5ms;
 
-// Concurrent requests of one fetch to peers while the proxies are denied to it.
+// Concurrent requests of one fetch.
 inline constexpr size_t kMaxRequestsPerFetch = 3;
 // A speculative fetch waits for a random part of this time before it leaves the rack. The first
 // worker that does so passes the blocks on to the others.
 inline constexpr Duration kMaxFarDelay = 60ms;
-// Each block is uploaded at most this often, so that no block takes the budget of another.
+// Each block is uploaded at most this often, so that no block takes the budget of another. A fetch
+// that is still unfinished kRequiredDelay after a refusal sends kRequiredHeader.
 inline constexpr int kMaxUploadsPerBlock = 3;
+inline constexpr Duration kRequiredDelay = 200ms;
+// After the proxies have failed a fetch, it fails if peers deliver none of its blocks for this
+// long. It exceeds the longest suspension of a peer.
+inline constexpr Duration kLastPeerTimeout = 2s;
 
 inline constexpr size_t kMaxPeers = 10;
 // Near peers do not replace the last of these many others.

@@ -69,7 +69,10 @@ StatusOr<InventoryUpdate> DecodeInventoryUpdate(std::string_view bytes);
 // POST to a peer, with a body from EncodePrefetchHints that lists blocks. The response holds the
 // blocks that the peer has, concatenated.
 inline constexpr std::string_view kPeerBlocksUrlPath = "/blocks";
-// In that response, "1" or "0" for each listed block.
+// "1" in that request if no other source has delivered the blocks. It lifts the peer's limit on the
+// uploads of each block, but not that on its rate.
+inline constexpr std::string_view kRequiredHeader = "Zenith-Required";
+// In the response, "1" or "0" for each listed block.
 inline constexpr std::string_view kIncludedBlocksHeader = "Zenith-Included-Blocks";
 
 // "1" on a peer's responses while it is downloading, so that its inventory is polled more often.

@@ -92,9 +92,10 @@ class PeerExchangeTest : public ProxyFixture {
         SharedBytes::FromString(content_.substr(first * kBlockSize, count * kBlockSize)), 0);
   }
 
-  HttpClientResponse RequestBlocks(const PeerServer& server, uint64_t first, uint64_t count) const {
-    HttpClientRequest request =
-        MakeBlocksRequest(fmt::format("127.0.0.1:{}", server.port()), ListBlocks(first, count));
+  HttpClientResponse RequestBlocks(const PeerServer& server, uint64_t first, uint64_t count,
+                                   bool is_required = false) const {
+    HttpClientRequest request = MakeBlocksRequest(fmt::format("127.0.0.1:{}", server.port()),
+                                                  ListBlocks(first, count), is_required);
     request.allows_pooled_body = false;
     return client_->Send(request).value();
   }
@@ -129,10 +130,10 @@ TEST_F(PeerExchangeTest, CombinesSeveralPeersEvenAfterTheProxyHasFailed) {
   Worker& second_holder = AddWorker();
   Worker& worker = AddWorker();
   for (const uint64_t first : {0, 8}) {
-    const double initial_bytes = GetPeerCounter("downloaded_bytes");
     // Each download of the holder allows further uploads.
     ASSERT_TRUE(WaitUntil([&] {
       FetchBlocks(first == 0 ? first_holder : second_holder, first, 8);
+      const double initial_bytes = GetPeerCounter("downloaded_bytes");
       EXPECT_OK(GetBlocks(*worker.fetcher, pack_, ListBlocks(first, 1)));
       return GetPeerCounter("downloaded_bytes") > initial_bytes;
     }));
@@ -183,7 +184,7 @@ TEST_F(PeerExchangeTest, SimultaneousWorkersWithOverlappingRunsGetTheRightBytes)
   EXPECT_EQ(first_.CountRequests(MakeObjectUrlPath(pack_.hash)), 1);
 }
 
-TEST_F(PeerExchangeTest, LimitsUploadsByRateAndToThreeOfEachBlock) {
+TEST_F(PeerExchangeTest, LimitsUploadsByRateAndToThreeOfEachBlockUnlessItIsRequired) {
   DiskCache& cache = *AddWorker().cache;
   for (const auto& [rate, expected_count] : {std::pair<uint64_t, int>{kGiB, 3}, {1, 1}}) {
     const auto server = StartPeerServer(cache, {.upload_bytes_per_second = rate});
@@ -192,6 +193,8 @@ TEST_F(PeerExchangeTest, LimitsUploadsByRateAndToThreeOfEachBlock) {
       EXPECT_TRUE(RequestBlocks(*server, 1, 1).body == content_.substr(kBlockSize, kBlockSize));
     const HttpClientResponse response = RequestBlocks(*server, 0, 2);
     EXPECT_EQ(response.status, rate == 1 ? kUploadLimitStatus : 200);
+    EXPECT_EQ(RequestBlocks(*server, 1, 1, /*is_required=*/true).body.size() == kBlockSize,
+              rate != 1);
     if (rate == 1) continue;
     EXPECT_EQ(response.headers.Get(kIncludedBlocksHeader), "10");
     EXPECT_TRUE(response.body == content_.substr(0, kBlockSize));

@@ -150,7 +150,7 @@ void SimulatedWorker::RequestBlocks(const ScheduledFetchPointer& fetch,
     });
   }
   site_.SendMessage([=, this, &source] {
-    const std::vector<BlockRange> blocks = source.TakeUploads(fetch->object, request->blocks);
+    const std::vector<BlockRange> blocks = source.TakeUploads(fetch->object, *request);
     site_.result().incomplete_response_count += blocks.size() < request->blocks.size() ? 1 : 0;
     const auto deliver = [=, this] { EndRequest(fetch, request, /*is_delivered=*/true, blocks); };
     if (blocks.empty()) return site_.SendMessage(deliver);
@@ -205,13 +205,12 @@ void SimulatedWorker::EndRequest(const ScheduledFetchPointer& fetch,
     EndRequest(fetch, other, /*is_delivered=*/false, {});
 }
 
-std::vector<BlockRange> SimulatedWorker::TakeUploads(ObjectKey pack,
-                                                     std::span<const BlockRange> blocks) {
+std::vector<BlockRange> SimulatedWorker::TakeUploads(ObjectKey pack, const BlockRequest& request) {
   std::vector<BlockRange> uploads;
-  for (const BlockRange& block : blocks) {
+  for (const BlockRange& block : request.blocks) {
     uint8_t& allowance = upload_allowances_[GetBlockIndex(pack, block)];
-    if (allowance == 0) continue;
-    --allowance;
+    if (allowance == 0 && !request.is_required) continue;
+    if (allowance > 0) --allowance;
     uploads.push_back(block);
   }
   return uploads;

@@ -34,6 +34,7 @@ class SimulatedWorker final : private PeerNetwork {
                      const BlockRequestPointer& request) override;
   void RequestInventory(const PeerPointer& peer, bool is_long_poll) override;
   void SendClaim(Claim claim) override;
+  void FailFetch(const ScheduledFetchPointer&) override {}  // One proxy always remains.
   bool AreProxiesMissing(MonotonicTime) const override { return false; }
 
   void ScheduleAdvance(MonotonicTime time);
@@ -49,7 +50,7 @@ class SimulatedWorker final : private PeerNetwork {
                   bool is_delivered, std::span<const BlockRange> blocks);
 
   // The server.
-  std::vector<BlockRange> TakeUploads(ObjectKey pack, std::span<const BlockRange> blocks);
+  std::vector<BlockRange> TakeUploads(ObjectKey pack, const BlockRequest& request);
   void ServeInventory(uint64_t from_index, bool is_long_poll, InventoryCallback callback);
   void AnswerInventoryWaiters();
 
