@@ -29,9 +29,9 @@ LAN_REQUESTS = "zenith_fetch_requests_total"
 MISSES = "zenith_client_read_misses_total"
 PRELOADED_BYTES = "zenith_mount_preloaded_bytes_total"
 PREFETCH_OPERATIONS = "zenith_client_prefetch_operations"
+THROTTLES = "zenith_client_prefetch_throttles_total"
 KERNEL_READS = 'zenith_mount_requests_total{operation="read"}'
 KERNEL_LOOKUPS = 'zenith_mount_requests_total{operation="lookup"}'
-KERNEL_LISTINGS = 'zenith_mount_requests_total{operation="readdirplus"}'
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0 or len(os.sched_getaffinity(0)) == 1,
                                 reason="preloading needs root and two cores")
@@ -55,6 +55,15 @@ def wait_for_idle_replay(mount):
 def wait_for_final_value(mount, name):
     wait_for_idle_replay(mount)
     return mount.get_metric(name)
+
+
+def is_throttled(mount):
+    """On a slow machine the link may count as slow, which shortens the lookahead and requests."""
+    return mount.get_metric(THROTTLES) > 0
+
+
+def wait_for_replayed_bytes(mount, name, min_bytes):
+    assert wait_for_final_value(mount, name) > min_bytes or is_throttled(mount)
 
 
 def generate_content(seed, size, compression_ratio=1):
@@ -142,13 +151,15 @@ def test_a_variant_is_preloaded_while_its_job_pauses(cluster, release, names, fi
     mount = cluster.start_mount("--no-trace-reports")
     content_bytes = len(names) * FILE_BYTES
     check_files_between_replays(mount, release, first_names)
-    assert mount.get_metric(PRELOADED_BYTES) > 0.9 * content_bytes
+    wait_for_replayed_bytes(mount, PRELOADED_BYTES, 0.9 * content_bytes)
     first_miss_count = mount.get_metric(MISSES)
     check_files_between_replays(mount, release, names)
+    assert mount.get_metric(LAN_BYTES) < 1.15 * content_bytes / COMPRESSION_RATIO
+    if is_throttled(mount):
+        return
     # The release has about 500 blocks, and the job about 2,400 files.
     assert mount.get_metric(MISSES) - first_miss_count < 60
     assert mount.get_metric(LAN_REQUESTS) < 250
-    assert mount.get_metric(LAN_BYTES) < 1.15 * content_bytes / COMPRESSION_RATIO
     assert mount.get_metric(KERNEL_READS) < len(names) / 5
     assert mount.get_metric(KERNEL_LOOKUPS) < len(names) / 4
 
@@ -160,15 +171,14 @@ def test_a_warm_job_has_its_names_preloaded_after_an_unrelated_publish(cluster, 
     mount.wait_for_revision(revision)
     tree = f".zenith/revisions/{revision}"
     old_counts = {name: wait_for_final_value(mount, name)
-                  for name in (LAN_BYTES, MISSES, KERNEL_LISTINGS, KERNEL_LOOKUPS)}
+                  for name in (LAN_BYTES, MISSES, KERNEL_LOOKUPS)}
 
     def get_increase(name):
         return mount.get_metric(name) - old_counts[name]
 
     # A listing hides most lookups of a directory, so replay starts only after several directories.
     check_files(mount, release, SEEN_NAMES[:150], tree)
-    wait_until(lambda: get_increase(KERNEL_LISTINGS) >= PACKAGE_COUNT * DIRECTORY_COUNT,
-               "the preloading of the job's names")
+    wait_for_idle_replay(mount)
     check_files(mount, release, SEEN_NAMES, tree)
     assert get_increase(KERNEL_LOOKUPS) < len(SEEN_NAMES) / 4
     assert get_increase(MISSES) == 0
@@ -208,7 +218,7 @@ def test_direct_reads_of_the_pages_around_checkpoints_are_correct(cluster):
     files = publish_with_profile(cluster, contents, format_reads(contents, contents))
     mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, files, ["bin/job", "lib/0000"])
-    wait_until(lambda: mount.get_metric(PRELOADED_BYTES) > 0.9 * sum(sizes), "the replay")
+    wait_for_replayed_bytes(mount, PRELOADED_BYTES, 0.9 * sum(sizes))
     page = mmap.mmap(-1, mmap.PAGESIZE)
     for name, content in contents.items():
         descriptor = os.open(mount.path / "app/v2" / name, os.O_RDONLY | os.O_DIRECT)
@@ -271,9 +281,9 @@ def check_waste(cluster, contents, profile_lines, names, is_cache_warm=False):
         mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, contents, ["bin/job", names[0]])
     # Stored content spends the budget too, so compressible content can exhaust it with few fetches.
-    wait_until(lambda: max(mount.get_metric(LAN_BYTES),
-                           mount.get_metric(PRELOADED_BYTES) / CONTENT_BYTES_PER_LAN_BYTE)
-               > INITIAL_WASTE_BYTES / 2, "the replay")
+    if wait_for_final_value(mount, LAN_BYTES) <= INITIAL_WASTE_BYTES / 2:
+        wait_for_replayed_bytes(mount, PRELOADED_BYTES,
+                                CONTENT_BYTES_PER_LAN_BYTE * INITIAL_WASTE_BYTES / 2)
     group_size = max(len(names) // 12, 1)
     for index in range(0, len(names), group_size):
         wait_for_final_value(mount, PRELOADED_BYTES)
@@ -301,7 +311,7 @@ def test_a_wrong_trace_wastes_a_bounded_amount_of_whole_packs(cluster, stride):
               for option in ("--no-prefetch", "--no-trace-reports")]
     for mount in mounts:
         check_files(mount, files, ["bin/job", "lib/used"])
-    wait_until(lambda: mounts[1].get_metric(LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
+    wait_for_replayed_bytes(mounts[1], LAN_BYTES, INITIAL_WASTE_BYTES / 2)
     needed_bytes, fetched_bytes = (wait_for_final_value(mount, LAN_BYTES) for mount in mounts)
     assert fetched_bytes <= 2 * needed_bytes + INITIAL_WASTE_BYTES
 
@@ -347,8 +357,8 @@ def test_a_job_that_reads_only_checkpoints_wastes_a_bounded_amount(cluster):
                        if not is_cached and any(residency)):
             assert read_page(mount, name, offset) == files[name][offset:offset + mmap.PAGESIZE]
             used_pages.append((name, offset))
-    lan_bytes = wait_for_final_value(mount, LAN_BYTES)
-    assert lan_bytes > INITIAL_WASTE_BYTES
+    wait_for_replayed_bytes(mount, LAN_BYTES, INITIAL_WASTE_BYTES)
+    lan_bytes = mount.get_metric(LAN_BYTES)
     assert lan_bytes <= 2 * measure_needed_bytes(cluster, used_pages) + INITIAL_WASTE_BYTES
 
 

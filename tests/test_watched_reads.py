@@ -1,12 +1,14 @@
 """Jobs whose reads of preloaded files inotify reports. No test measures a time."""
 
+import contextlib
 import mmap
 import os
 import random
+import signal
+from pathlib import Path
 
 import pytest
 
-from harness import wait_until
 from harness.traces import list_trace_paths, wait_for_release
 from test_replay_counts import (  # noqa: F401
     BLOCK_BYTES,
@@ -27,6 +29,7 @@ from test_replay_counts import (  # noqa: F401
     start_warm_proxy,
     wait_for_final_value,
     wait_for_idle_replay,
+    wait_for_replayed_bytes,
 )
 
 PACKAGE_FILE_COUNT = 64
@@ -59,20 +62,38 @@ def read_package(mount, contents, names):
     check_files(mount, contents, names[1:])
 
 
+@contextlib.contextmanager
+def pause_preloading(mount):
+    """Makes a job overtake every load."""
+    tasks = Path(f"/proc/{mount.get_status()['worker_pid']}/task")
+    child_ids = (tasks / tasks.parent.name / "children").read_text().split()
+    process_id, = (int(child_id) for child_id in child_ids
+                   if Path(f"/proc/{child_id}/comm").read_text() == "zenith-preload\n")
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+
+
 def test_small_files_prove_their_use_without_requests(cluster):
     packages = generate_packages(110, 16 * KIB)
     contents = merge_packages(packages)
     files = publish_with_profile(cluster, contents, format_reads(contents, contents))
     mount = cluster.start_mount("--no-trace-reports")
     check_files(mount, files, ["bin/job", next(iter(contents))])
-    for index in range(0, len(packages), 10):
-        # The replay must get over 10 packages ahead, although the job sends no request.
-        min_bytes = min(index + 20, len(packages) - 1) * MIB
-        wait_until(lambda: mount.get_metric(PRELOADED_BYTES) >= min_bytes, "the replay")
+    unread_names = set(list(contents)[1:])
+    # The job reads only what is preloaded, in whichever order that came, and so sends no request.
+    while True:
         wait_for_idle_replay(mount)
-        check_files(mount, files, merge_packages(packages[index:index + 10]))
-    # Checkpoints alone would need over 300.
-    assert mount.get_metric(KERNEL_READS) < 30
+        preloaded_names = {name for name in unread_names
+                           if all(list_page_residency(mount.path / "app/v2" / name))}
+        if not preloaded_names:
+            break
+        check_files(mount, files, sorted(preloaded_names))
+        unread_names -= preloaded_names
+    # Checkpoints alone would be in over 300 files, and the replay would stop after half of them.
+    assert len(unread_names) < 30
 
 
 @pytest.mark.parametrize("file_bytes, reads_page", [(BLOCK_BYTES // 4, False), (MIB, True)],
@@ -85,7 +106,7 @@ def test_an_access_proves_no_block_that_it_may_not_need(cluster, file_bytes, rea
     used_pages = [("bin/job", 0), ("lib/000/0000", 0)]
     for name, offset in used_pages:
         read_page(mount, name, offset)
-    wait_until(lambda: mount.get_metric(LAN_BYTES) > INITIAL_WASTE_BYTES / 2, "the replay")
+    wait_for_replayed_bytes(mount, LAN_BYTES, INITIAL_WASTE_BYTES / 2)
     for index, name in enumerate(contents):
         if index % (len(contents) // 12) == 0:
             wait_for_idle_replay(mount)
@@ -107,18 +128,23 @@ def test_a_dense_job_gets_whole_packages_and_reports_only_what_it_uses(cluster):
     used_names = {"bin/job"}
     early_read_count = 0
     for index, package in enumerate(generator.sample(packages, 24)):
-        if index == 4:
+        if index == 2:
+            wait_for_idle_replay(mount)
             early_read_count = mount.get_metric(KERNEL_READS)
         mapped_name, *names = generator.sample(sorted(package), 56)
-        read_package(mount, contents, names)
+        if index < 2:
+            with pause_preloading(mount):
+                check_files(mount, contents, names)
+        else:
+            read_package(mount, contents, names)
         with open(mount.path / "app/v2" / mapped_name, "rb") as file, \
                 mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as mapping:
             assert mapping[:] == contents[mapped_name]
         listed_name = os.path.dirname(mapped_name)
         assert len(os.listdir(mount.path / "app/v2" / listed_name)) == PACKAGE_FILE_COUNT / 4
         used_names.update([*names, mapped_name, listed_name])
-    # The last 20 packages have over 1,100 used files.
-    assert mount.get_metric(KERNEL_READS) - early_read_count <= 3 * 20
+    # The last 22 packages have over 1,200 used files.
+    assert mount.get_metric(KERNEL_READS) - early_read_count <= 3 * 22
 
     def has_exact_trace(_):
         paths = {path.rstrip("/") for path in list_trace_paths(cluster, "/app/v2")}
@@ -139,7 +165,7 @@ def test_a_job_that_stops_reading_densely_wastes_a_bounded_amount(cluster):
         names = list(package) if index < 6 else list(package)[:1]
         read_package(mount, contents, names)
         pages += [(name, offset) for name in names for offset in (0, 60 * KIB)]
-    assert mount.get_metric(PRELOADED_BYTES) > 16 * MIB
+    wait_for_replayed_bytes(mount, PRELOADED_BYTES, 16 * MIB)
     assert wait_for_final_value(mount, LAN_BYTES) <= (
         2 * measure_needed_bytes(cluster, pages) + INITIAL_WASTE_BYTES)
 

@@ -240,8 +240,13 @@ void PrefetchExecutor::StartSlices() {
 }
 
 uint64_t PrefetchExecutor::GetMaxLookaheadBytes(size_t stream_count) const {
-  return std::min(fetcher_.IsLinkSlow() ? kSlowLinkLookaheadBytes : UINT64_MAX,
-                  max_lookahead_bytes_ / stream_count);
+  static Counter& throttle_count =
+      GetCounter("zenith_client_prefetch_throttles_total",
+                 "Times that a slow link lowered the limit on the lookahead of a prefetch.");
+  const uint64_t max_bytes = max_lookahead_bytes_ / stream_count;
+  if (!fetcher_.IsLinkSlow()) return max_bytes;
+  throttle_count.Increment();
+  return std::min(kSlowLinkLookaheadBytes, max_bytes);
 }
 
 uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) const {

@@ -84,24 +84,26 @@ AccessWatcher::Instance AccessWatcher::WaitForInstance() {
 void AccessWatcher::RunWatcher() {
   pthread_setname_np(pthread_self(), "access-watcher");
   std::string buffer(64 * kKiB, '\0');
-  std::optional<PrefetchActivity> activity;  // From an event until the queue is empty.
+  std::optional<PrefetchActivity> activity;  // Empty only while this thread waits for an event.
+  size_t size = 0;
   while (const Instance instance = WaitForInstance()) {
     std::array<pollfd, 2> events = {{{instance->get(), POLLIN}, {stop_event_.get(), POLLIN}}};
-    if (!activity) {
+    if (size == 0) {
+      activity.reset();
       poll(events.data(), events.size(), kIdleTimeout.count());
       activity.emplace();
     }
-    const size_t size = std::max<ssize_t>(read(instance->get(), buffer.data(), buffer.size()), 0);
+    size = std::max<ssize_t>(read(instance->get(), buffer.data(), buffer.size()), 0);
     for (const auto& [watched, accesses, proven_blocks] : MatchEvents({buffer.data(), size})) {
       // After a switch, a name in the live tree may stand for another file.
       if (!watched->tree.is_live || watched->tree.revision == table_.GetLiveRevision())
         (*watched->on_accesses)(*watched->directory, accesses, proven_blocks);
     }
-    if (size == 0) activity.reset();
     if (size > 0 && size < buffer.size() / 2) std::this_thread::sleep_for(kBatchInterval);
     const MutexLock lock(mutex_);
     if (GetMonotonicTime() - last_use_time_ < kIdleTimeout) continue;
     activity.reset();
+    size = 0;
     instance_ = nullptr;
     watch_ids_.clear();
     items_.Clear();

@@ -57,9 +57,13 @@ bool SubtreeLoader::ObserveRead(const Access& read, bool is_traced) {
   const size_t separator = read.path.rfind('/');
   const std::string_view path = read.path.substr(0, separator == read.path.npos ? 0 : separator);
   const bool is_read_whole = options_.pattern->IsReadWhole(*read.entry);
-  if (is_read_whole && walked_->Contains(path)) return true;
+  if (is_read_whole && walked_->Contains(path)) {
+    // The job has overtaken a load, which may add its watch before or after this read.
+    if (read.offset == 0 && MarkCounted(path, read.entry->name)) CountReads(path, 1, is_traced);
+    return true;
+  }
   if (!is_traced && ReadPattern::IsLargeBinary(*read.entry)) ObserveBinaryRead(read);
-  if (read.offset > 0) return false;
+  if (read.offset > 0 || !MarkCounted(path, read.entry->name)) return false;
   const Ancestors ancestors = CountReads(path, 1, is_traced);
   if (is_traced) return false;
   LoadHalfReadSubtree(ancestors);
@@ -71,12 +75,16 @@ void SubtreeLoader::ObserveHiddenAccesses(const PrefetchDirectory& directory,
   uint64_t read_count = 0;
   uint64_t used_bytes = 0;
   for (const HiddenAccess& access : accesses) {
-    read_count += access.name.empty() ? 0 : 1;
+    if (!access.name.empty() && MarkCounted(directory.path, access.name)) ++read_count;
     used_bytes += access.file_size;
   }
   const Ancestors ancestors = CountReads(directory.path, read_count, /*is_traced=*/!is_own);
   if (is_own) LoadHalfReadSubtree(ancestors);
   if (is_own || options_.pattern->is_unordered) ExtendDistantLoad(ancestors, used_bytes);
+}
+
+bool SubtreeLoader::MarkCounted(std::string_view directory_path, std::string_view name) {
+  return counted_files_.Insert(absl::HashOf(directory_path, name));
 }
 
 EntryPtr SubtreeLoader::FindDirectory(std::string_view path) const {

@@ -51,6 +51,8 @@ class SubtreeLoader {
   };
   using Ancestors = std::vector<std::shared_ptr<Directory>>;  // The root first.
 
+  // Returns false if the file was counted before: both a request and a watch may report its read.
+  bool MarkCounted(std::string_view directory_path, std::string_view name);
   EntryPtr FindDirectory(std::string_view path) const;
   // Returns the directory at `path` and its ancestors, as far as their catalogs are in memory
   // and their parents are not tiny.
@@ -73,6 +75,7 @@ class SubtreeLoader {
   const PrefetchStreamPtr catalog_stream_ = MakeStream({PrefetchTarget::kWorker});
   const std::shared_ptr<WalkedDirectories> walked_ = std::make_shared<WalkedDirectories>();
   RecentMap<size_t, std::shared_ptr<Directory>> directories_{1024};  // By a hash of the path.
+  RecentSet<size_t> counted_files_{4096};                            // Likewise.
   uint64_t binary_count_ = 0;
   uint64_t binary_bytes_ = 0;
   uint64_t read_binary_bytes_ = 0;
