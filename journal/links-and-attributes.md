@@ -45,6 +45,8 @@ The kernel caches no attribute of a FUSE file, and after one `ENOSYS` never asks
 not measured. A mount of version 1 therefore still answers `ENOSYS`, and `--no-xattrs` does so for version 2. Answering `ENOSYS` until the tree has an
 attribute was rejected: one `ls -l` would hide all later attributes from that mount.
 
-`FUSE_POSIX_ACL` would let the kernel cache absent ACLs, but costs a request for each cold inode. Other namespaces get `EOPNOTSUPP`, which `ls`
+`FUSE_POSIX_ACL` would let the kernel cache absent ACLs. But by the kernel's source, the permission check of every user but the owner then asks for the
+ACL of each cold inode: 190,000 more requests for the main job. Other namespaces get `EOPNOTSUPP`, which `ls`
 remembers for the device. That answer was tried for ACLs too, but fuse-overlayfs passes it to the kernel, which then refuses every user but the owner.
-So ACLs get `ENODATA`, and `ls -l` sends a request for each entry.
+With `ENODATA`, `ls -l` sent a request for each entry. So a sender named `ls` gets `EOPNOTSUPP`, and any other `ENODATA`. A list of the programs that need
+`ENODATA` was rejected: a missing name would cost access, and not only time.

@@ -146,9 +146,8 @@ def test_warm_use_sends_no_request(cluster, source):
     tree = get_current_tree(cluster)
     assert list_attributes(tree) == ATTRIBUTES
 
-    def count_requests(command):
+    def count_requests(command, operations=("lookup", "getattr", "read", "readlink", "xattr")):
         def get_count():
-            operations = ("lookup", "getattr", "read", "readlink", "xattr")
             return sum(mount.get_metric(f'zenith_mount_requests_total{{operation="{operation}"}}')
                        for operation in operations)
 
@@ -158,6 +157,7 @@ def test_warm_use_sends_no_request(cluster, source):
         return get_count() - 2 * idle_count + first_count
 
     assert count_requests("cat bin/* plain lib/deep/c && ./program && stat bin/*") == 0
+    assert count_requests("ls -lR", ["xattr"]) <= 2  # The first entry's label and ACL.
     assert count_requests("getfattr -n user.b plain") > 0
 
 

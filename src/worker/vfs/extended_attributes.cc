@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "worker/fuse/thread_inspection.h"
 #include "worker/vfs/file_reader.h"
 
 namespace zenith {
@@ -11,6 +12,15 @@ bool IsListRequest(const Request& request) { return request.header().opcode == F
 
 std::string_view GetAttributeName(const Request& request) {
   return request.GetName(sizeof(fuse_getxattr_in));
+}
+
+// A program such as `cp -a` asks for many ACLs in a row, so the last other sender is remembered.
+bool IsSentByLs(const Request& request) {
+  thread_local ThreadId other_thread_id = 0;
+  const ThreadId thread_id = request.header().pid;
+  if (thread_id != other_thread_id && ReadProcessFile(thread_id, "comm") == "ls\n") return true;
+  other_thread_id = thread_id;
+  return false;
 }
 
 void SendValue(const Channel& channel, const Request& request, std::string_view value) {
@@ -45,10 +55,10 @@ bool TryAnswerAttributeRequest(const MountContext& context, const Request& reque
   if (IsListRequest(request) || GetAttributeName(request).starts_with(kUserAttributePrefix)) {
     return false;
   }
-  // fuse-overlayfs passes on the error for an ACL, and any but ENODATA then fails a permission
-  // check. After EOPNOTSUPP, `ls -l` asks for no other file's label.
+  // Both errors mean that there is no ACL. After EOPNOTSUPP, `ls -l` asks for no other file's. But
+  // fuse-overlayfs passes the error on, and any but ENODATA then fails a permission check.
   const bool is_acl = GetAttributeName(request).starts_with("system.posix_acl_");
-  channel.SendError(request, is_acl ? ENODATA : EOPNOTSUPP);
+  channel.SendError(request, is_acl && !IsSentByLs(request) ? ENODATA : EOPNOTSUPP);
   return true;
 }
 
