@@ -13,7 +13,7 @@ from harness.processes import TIMEOUT_SECONDS
 from harness.traces import READ, encode_report
 
 KIB = 1 << 10
-FILE_COUNT, READ_COUNT, START_COUNT = 1200, 240, 64
+FILE_COUNT, READ_COUNT, START_COUNT, GROUP_SIZE = 1200, 240, 64, 16
 MISSES = "zenith_client_read_misses_total"
 LIVE_STEPS = "zenith_client_live_steps_total"
 NAMES = [f"lib/package{index}/module" for index in range(FILE_COUNT)]
@@ -54,13 +54,21 @@ def check_files(mount, names):
 
 @pytest.fixture
 def site(cluster):
-    """Two proxies and a replica. The origin is down, so nothing is learned."""
+    """A proxy and a replica. The origin is down, so nothing is learned."""
     cluster.start_origin(replica_count=1)
-    cluster.start_proxy()
     cluster.start_proxy()
     cluster.publish({name: generate_content(name) for name in NAMES}, "app", "--block-size=16KiB")
     cluster.origin.stop()
     return cluster
+
+
+def wait_during_job(mount, predicate, description):
+    """An exchange that a slow proxy has interrupted continues at the job's next request."""
+    def look_up_and_check():
+        assert not os.path.exists(mount.path / f"app/lib/private-{random.getrandbits(64)}")
+        return predicate()
+
+    wait_until(look_up_and_check, description)
 
 
 def test_a_job_replays_the_trace_of_a_running_job_without_the_origin(site):
@@ -68,8 +76,7 @@ def test_a_job_replays_the_trace_of_a_running_job_without_the_origin(site):
     for name in ("module.gch", "patient-4711"):
         assert not os.path.exists(first_mount.path / "app/lib" / name)
     check_files(first_mount, PROGRAM)
-    for proxy in site.proxies:
-        wait_until(lambda: query_segments(site, PROGRAM[-16:], proxy=proxy)[1], "the last segment")
+    wait_during_job(first_mount, lambda: query_segments(site, PROGRAM[-8:])[1], "the last segment")
     body = query_segments(site, PROGRAM[:8])[1]
     first_segment = zstandard.ZstdDecompressor().decompressobj().decompress(
         body[body.index(zstandard.FRAME_HEADER):])
@@ -77,17 +84,37 @@ def test_a_job_replays_the_trace_of_a_running_job_without_the_origin(site):
 
     mount = site.start_mount()
     check_files(mount, PROGRAM[:START_COUNT])
-    wait_until(lambda: mount.get_metric(LIVE_STEPS) > READ_COUNT / 2, "the live trace")
-    wait_until(lambda: mount.get_metric("zenith_client_prefetch_operations") == 0)
+    wait_during_job(mount, lambda: mount.get_metric(LIVE_STEPS) > READ_COUNT / 2, "the live trace")
     miss_count = mount.get_metric(MISSES)
-    check_files(mount, PROGRAM[START_COUNT:])
+    # Each group is within the lookahead of a mount that takes its link for slow.
+    for index in range(START_COUNT, READ_COUNT, GROUP_SIZE):
+        wait_until(lambda: mount.get_metric("zenith_client_prefetch_operations") == 0)
+        check_files(mount, PROGRAM[index:index + GROUP_SIZE])
     assert first_mount.get_metric(MISSES) > READ_COUNT / 2
     assert mount.get_metric(MISSES) - miss_count < READ_COUNT / 10
 
 
+def test_a_live_trace_reaches_every_proxy_of_the_site(site):
+    # A worker sends nothing to a proxy that was slow to respond, so this may take several jobs.
+    def run_job_and_find_uploads():
+        mount = site.start_mount()
+        program = random.sample(NAMES, READ_COUNT)
+        check_files(mount, program)
+
+        def find_traces():
+            return [query_segments(site, program[-8:], proxy=proxy)[1] for proxy in site.proxies]
+
+        wait_during_job(mount, lambda: any(find_traces()), "the last segment")
+        mount.stop()
+        return all(find_traces())
+
+    site.start_proxy()
+    wait_until(run_job_and_find_uploads, "one job's trace at both proxies")
+
+
 def test_a_mount_without_reports_neither_sends_nor_receives(site):
     assert upload_reads(site, 1, PROGRAM) == 202
-    mount = site.start_mount("--no-trace-reports", proxies=site.proxies[:1])
+    mount = site.start_mount("--no-trace-reports")
     check_files(mount, PROGRAM)
     mount.stop()
     assert site.proxies[0].get_metric("zenith_proxy_live_uploads_total") == 1
@@ -118,10 +145,9 @@ def test_malformed_requests_are_refused(site):
 
 
 @pytest.mark.parametrize("old_binary", ["0.4.0"], indirect=True)
-def test_a_job_runs_behind_released_proxies(site, old_binary):
-    for proxy in site.proxies:
-        proxy.binary = old_binary
-        proxy.restart()
+def test_a_job_runs_behind_a_released_proxy(site, old_binary):
+    site.proxies[0].binary = old_binary
+    site.proxies[0].restart()
     mount = site.start_mount()
     check_files(mount, PROGRAM)
     assert (mount.get_status()["problem"], mount.get_metric(LIVE_STEPS)) == ("", 0)

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -25,6 +26,8 @@ from harness.traces import (
 from harness.transactions import run_transaction
 
 ACCEPTED_REPORTS = 'zenith_trace_reports_total{result="accepted"}'
+PUSHED_READ_BYTES = "zenith_proxy_pushed_read_bytes_total"
+SENT_REPORTS = "zenith_client_trace_reports_total"
 JOB_FILES = [f"lib/{letter}.so" for letter in "abcdefghijkl"]
 
 
@@ -53,6 +56,17 @@ def run_job(cluster, release, *options, **sources):
     return mount.read_log()
 
 
+def report_job(cluster, proxy):
+    """Like a job on /app/v1, which may however send a further report for each pause."""
+    post_report(cluster.replicas[0], list_reads("app/v1", make_release(1), JOB_FILES), proxy)
+    wait_for_push(cluster, proxy, "/app/v1")
+
+
+def wait_for_loaded_traces(mount, release):
+    """A short job may end before its traces have arrived."""
+    wait_until(lambda: f'learned traces of "{release}"' in mount.read_log(), "the loaded traces")
+
+
 @pytest.mark.sanitizers
 def test_a_site_fetches_the_successor_of_what_it_ran_also_after_restarts(site):
     proxy, idle_proxy = site.proxies[0], site.start_proxy()
@@ -62,17 +76,18 @@ def test_a_site_fetches_the_successor_of_what_it_ran_also_after_restarts(site):
         server.restart()
     site.publish(make_release(2), "/app/v2")
     push = wait_for_push(site, proxy, "/app/v2")
-    assert 3_600_000 < push["total_bytes"] == push["cached_bytes"] < 8_000_000
+    (trace,) = list_releases(site)["/app/v2"]["traces"]
+    assert 0 < trace["bytes"] <= push["total_bytes"] == push["cached_bytes"] < 8_000_000
     assert proxy.get_metric("zenith_proxy_pushed_bytes_total") == push["total_bytes"]
-    assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == 0
+    assert proxy.get_metric(PUSHED_READ_BYTES) == 0
     assert list_pushes(idle_proxy) == {}
 
     mount = site.start_mount(proxies=[proxy])
     site.origin.stop()
     site.replicas[0].stop()
     read_files(mount, "app/v2")
-    assert 'learned traces of "/app/v2"' in mount.read_log()
-    assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == push["total_bytes"]
+    wait_for_loaded_traces(mount, "/app/v2")
+    assert proxy.get_metric(PUSHED_READ_BYTES) == push["total_bytes"]
 
 
 def test_a_proxy_pushes_the_same_path_in_two_repositories(site, tmp_path):
@@ -116,8 +131,7 @@ def test_pushes_fail_over_to_a_replica_first_seen_after_a_key_change(cluster):
 
 def test_another_site_fetches_a_release_at_the_first_request_for_its_traces(site):
     other_proxy = site.start_proxy()
-    run_job(site, "app/v1", proxies=site.proxies[:1])
-    wait_for_push(site, site.proxies[0], "/app/v1")
+    report_job(site, site.proxies[0])
     site.origin.stop()
     other_proxy.restart()
     mount = site.start_mount(proxies=[other_proxy])
@@ -130,19 +144,36 @@ def test_another_site_fetches_a_release_at_the_first_request_for_its_traces(site
 
 
 def test_each_proxy_of_a_site_fetches_only_what_it_owns(site):
+    # A worker sends nothing to a proxy that was slow to respond, so it may take several jobs until
+    # every proxy has had a report, and the requests for its own objects.
+    def run_job_and_find_pushes():
+        mounts.append(site.start_mount())
+        read_files(mounts[-1], "app/v1")
+        wait_until(lambda: mounts[-1].get_metric(SENT_REPORTS) > 0, "the job's report")
+        return all("/app/v1" in list_pushes(proxy) and proxy.get_metric(ACCEPTED_REPORTS) > 0
+                   for proxy in site.proxies)
+
+    def run_job_and_check_reads():
+        run_job(site, "app/v2", "--no-trace-reports")
+        shutil.rmtree(site.mounts[-1].cache_directory)
+        return all(proxy.get_metric(PUSHED_READ_BYTES) == earlier + push["total_bytes"]
+                   for proxy, earlier, push in zip(site.proxies, earlier_bytes, pushes))
+
+    mounts = []
     site.start_proxy()
     site.start_proxy()
-    run_job(site, "app/v1")
-    for proxy in site.proxies:
-        wait_for_push(site, proxy, "/app/v1")
-    assert site.replicas[0].get_metric("zenith_trace_reports_total") == 1
+    post_report(site.origin, list_reads("app/v1", make_release(1), JOB_FILES))
+    wait_for_release(site, "/app/v1", server=site.replicas[0])
+    wait_until(run_job_and_find_pushes, "a report at every proxy")
     site.publish(make_release(2, file_bytes=2_000_000), "/app/v2")
     pushes = [wait_for_push(site, proxy, "/app/v2") for proxy in site.proxies]
     expected_bytes = list_releases(site)["/app/v2"]["object_bytes"]
     assert sum(push["total_bytes"] for push in pushes) == expected_bytes
-    run_job(site, "app/v2")
-    for proxy, push in zip(site.proxies, pushes):
-        assert proxy.get_metric("zenith_proxy_pushed_read_bytes_total") == push["total_bytes"]
+    earlier_bytes = [proxy.get_metric(PUSHED_READ_BYTES) for proxy in site.proxies]
+    wait_until(run_job_and_check_reads, "a read of every pushed object at its proxy")
+    wait_until(lambda: site.replicas[0].get_metric("zenith_trace_reports_total")
+               == sum(mount.get_metric(SENT_REPORTS) for mount in mounts),
+               "only one proxy to forward each report")
 
 
 def test_siblings_start_at_the_first_request_for_a_bundle(site):
@@ -190,8 +221,8 @@ def test_a_report_with_millions_of_directories_takes_little_memory(site):
 
 def test_the_daily_budget_holds_across_a_restart(site):
     proxy = site.start_proxy("--push-budget", "5M")
-    run_job(site, "app/v1", proxies=[proxy])
-    wait_for_push(site, proxy, "/app/v1")
+    run_job(site, "app/v1", "--no-trace-reports", proxies=[proxy])
+    report_job(site, proxy)
     site.publish(make_release(2, file_bytes=2_000_000), "/app/v2")
     push = wait_for_push(site, proxy, "/app/v2", "over-budget")
     assert 0 < push["cached_bytes"] <= 5 << 20
@@ -215,9 +246,11 @@ def test_traces_pass_through_a_plain_http_cache(site, run_cache, tmp_path):
 
 
 def test_a_worker_can_use_traces_without_reporting(site):
-    run_job(site, "app/v1")
-    wait_for_push(site, site.proxies[0], "/app/v1")
-    assert 'learned traces of "/app/v1"' in run_job(site, "app/v1", "--no-trace-reports")
+    report_job(site, site.proxies[0])
+    mount = site.start_mount("--no-trace-reports")
+    read_files(mount, "app/v1")
+    wait_for_loaded_traces(mount, "/app/v1")
+    mount.stop()
     assert site.proxies[0].get_metric("zenith_trace_reports_total") == 1
 
 
