@@ -10,16 +10,22 @@ namespace {
 using namespace proxy_tuning;
 
 constexpr uint64_t kMinDemandBytes = 32 * FetchWindow::kTypicalObjectBytes;
+// An object of this size takes one round trip on a new connection too, and hardly loads the link.
+// See journal/tiny-objects.md.
+constexpr uint64_t kInitialCongestionWindowBytes = 12 * kKiB;
 
 }  // namespace
 
-MonotonicTime FetchWindow::GetEarliestStartTime(MissPriority priority,
-                                                MonotonicTime queue_time) const {
+MonotonicTime FetchWindow::GetEarliestStartTime(MissPriority priority, MonotonicTime queue_time,
+                                                uint64_t expected_size) const {
   if (priority == MissPriority::kHint) {
     if (reserved_bytes_ >= window_bytes_ || fetch_count_ >= kMaxFetches * 3 / 4)
       return MonotonicTime::max();
     const MonotonicTime paced_time = next_paced_start_time_ - kMinQueueDelay;
-    if (fetch_count_ + kDemandConnectionCount < connection_count_) return paced_time;
+    if (fetch_count_ + kDemandConnectionCount < connection_count_ ||
+        expected_size <= kInitialCongestionWindowBytes) {
+      return paced_time;
+    }
     return std::max(paced_time, queue_time + kMaxHintWaitRoundTrips * round_trip_time_);
   }
   if (reserved_bytes_ >= std::max(2 * window_bytes_, kMinDemandBytes) ||
@@ -35,7 +41,9 @@ MonotonicTime FetchWindow::GetEarliestStartTime(MissPriority priority,
 FetchWindow::Fetch FetchWindow::RecordStart(uint64_t expected_size, MonotonicTime queue_time,
                                             MonotonicTime now) {
   const uint64_t size = std::min(expected_size, kMinBytes);
-  const Fetch fetch{std::max(size, kMinReservedBytes), delivered_bytes_, now, now - queue_time};
+  const uint64_t min_bytes =
+      size <= kInitialCongestionWindowBytes ? kMinReservedBytes / 4 : kMinReservedBytes;
+  const Fetch fetch{std::max(size, min_bytes), delivered_bytes_, now, now - queue_time};
   const double window_share = static_cast<double>(size) / static_cast<double>(window_bytes_);
   next_paced_start_time_ =
       std::max(next_paced_start_time_, now) +

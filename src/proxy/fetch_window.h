@@ -34,7 +34,8 @@ class FetchWindow {
 
   // For a fetch that has been queued since `queue_time`. MonotonicTime::max() means that another
   // fetch must finish first.
-  MonotonicTime GetEarliestStartTime(MissPriority priority, MonotonicTime queue_time) const;
+  MonotonicTime GetEarliestStartTime(MissPriority priority, MonotonicTime queue_time,
+                                     uint64_t expected_size = kTypicalObjectBytes) const;
 
   Fetch RecordStart(uint64_t expected_size, MonotonicTime queue_time, MonotonicTime now);
 

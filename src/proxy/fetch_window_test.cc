@@ -59,6 +59,18 @@ TEST(FetchWindowTest, ASlowFetchOnAnEmptyPathDoesNotShrinkIt) {
   EXPECT_EQ(window.window_bytes(), FetchWindow::kInitialBytes);
 }
 
+TEST(FetchWindowTest, TinyHintsWaitForNoWarmConnection) {
+  FetchWindow window(12);
+  const MonotonicTime now = GetMonotonicTime();
+  window.RecordDelivery({.start_time = now}, kSize, milliseconds(100), now + milliseconds(100));
+  int fetch_count = 0;
+  for (; window.GetEarliestStartTime(MissPriority::kHint, now, 1000) <= now + milliseconds(10);
+       ++fetch_count) {
+    window.RecordStart(1000, now, now);
+  }
+  EXPECT_EQ(fetch_count, 128);
+}
+
 void CompleteFetch(FetchWindow& window, Duration round_trip_time, MonotonicTime end_time) {
   const MonotonicTime start_time = end_time - round_trip_time;
   const FetchWindow::Fetch fetch = window.RecordStart(kSize, start_time, start_time);

@@ -42,7 +42,7 @@ double UpstreamFetch::GetRecentBytesPerSecond(Duration period, MonotonicTime now
 MonotonicTime UpstreamFetch::GetEarliestStartTime() const {
   return window_.GetEarliestStartTime(
       priority() == FetchPriority::kDemand ? MissPriority::kDemand : MissPriority::kHint,
-      queue_time_);
+      queue_time_, request().object.size);
 }
 
 void UpstreamFetch::Start() {
