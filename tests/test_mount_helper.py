@@ -87,7 +87,7 @@ def test_daemon_of_a_container_is_reused_with_equal_options(cluster, mount, opti
         assert mount.unmount() == 0
         mount.run_helper(options)
         assert (mount.get_status()["supervisor_pid"] == first_pid) == is_reused
-        assert mount.count_caches() == (1 if is_reused else 2)
+        assert mount.count_caches() == 1
         assert read_file() == "content"
     cluster.publish({"file": "new"}, "/app")
     wait_until(lambda: (mount.path / "app/file").read_text() == "new")

@@ -178,19 +178,20 @@ Status WriteFileDurably(FileSystem& file_system, const std::string& path,
   return status;
 }
 
-StatusOr<FileDescriptor> LockFile(const std::string& path, FileSystem& file_system) {
+StatusOr<FileDescriptor> LockFile(const std::string& path, FileSystem& file_system, LockMode mode) {
   ZENITH_ASSIGN_OR_RETURN(FileDescriptor descriptor,
                           file_system.OpenDescriptor(path, O_RDWR | O_CREAT, 0600));
-  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  const int operation = mode == LockMode::kShared ? LOCK_SH : LOCK_EX;
+  if (flock(descriptor.get(), operation | LOCK_NB) == 0) return descriptor;
   if (errno != EWOULDBLOCK) return PathError("lock", path);
   return FailedPreconditionError("{} is locked by another process", Quote(path));
 }
 
 StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout,
-                                         FileSystem& file_system) {
+                                         FileSystem& file_system, LockMode mode) {
   StatusOr<FileDescriptor> lock;
   const auto try_lock = [&] {
-    lock = LockFile(path, file_system);
+    lock = LockFile(path, file_system, mode);
     return !absl::IsFailedPrecondition(lock.status());
   };
   PollUntil(try_lock, timeout);

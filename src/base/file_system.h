@@ -94,13 +94,17 @@ StatusOr<std::string> ReadFile(FileSystem& file_system, const std::string& path,
 // Replaces `path` atomically and durably, through `path`.tmp. One writer per path at a time.
 Status WriteFileDurably(FileSystem& file_system, const std::string& path, std::string_view content);
 
-// Takes an exclusive flock on `path`, creating it. The lock lasts as long as the descriptor.
+enum class LockMode { kExclusive, kShared };
+
+// Takes a flock on `path`, creating it. The lock lasts as long as the descriptor.
 // Returns kFailedPrecondition if another process holds it.
 StatusOr<FileDescriptor> LockFile(const std::string& path,
-                                  FileSystem& file_system = GetRealFileSystem());
+                                  FileSystem& file_system = GetRealFileSystem(),
+                                  LockMode mode = LockMode::kExclusive);
 // As LockFile, but waits up to `timeout` for another process to release the lock.
 StatusOr<FileDescriptor> WaitForFileLock(const std::string& path, Duration timeout,
-                                         FileSystem& file_system = GetRealFileSystem());
+                                         FileSystem& file_system = GetRealFileSystem(),
+                                         LockMode mode = LockMode::kExclusive);
 
 // Returns "cannot `operation` `path`: strerror(error_number)".
 Status PathError(std::string_view operation, const std::string& path, int error_number = errno);

@@ -34,15 +34,15 @@ void UseInheritedInputs(Option& trust_option, PublicKey& trusted_root) {
   };
 }
 
-// Each store has its own, because the record of one's revision would make another look outdated.
-StatusOr<std::string> SelectDefaultCache(const PublicKey& trusted_root,
-                                         const std::optional<std::string>& store) {
+// Repositories share one. Each store has its own, because the record of one's revision would make
+// another look outdated.
+StatusOr<std::string> SelectDefaultCache(const std::optional<std::string>& store) {
   if (const std::optional<Handover> handover = ReadHandover())
     return handover->inputs.cache_directory;
-  std::string key = trusted_root.ToHex();
+  std::string key;
   if (store) {
     ZENITH_ASSIGN_OR_RETURN(const ExportIndex index, LoadExportIndex(*store));
-    key += index.store_id.ToHex() + *store;
+    key = index.store_id.ToHex() + *store;
   }
   return PrepareDefaultCache(key);
 }
@@ -95,7 +95,7 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
     client.fetch.replica_urls = {MakeStoreUrl(*store)};
   }
   if (client.cache_directory.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(client.trusted_root, store));
+    ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(store));
     client.caches_objects = !store;
     options_.has_revision_floor = !launch.serves_one_job && !store;
   }

@@ -33,6 +33,10 @@ struct DiskCacheOptions {
   std::chrono::milliseconds lock_timeout{5'000};
   // Opens the entries that exist now, without the lock. Only ShrinkIfUnused changes files.
   bool is_read_only = false;
+  // Any number of processes with this option use the directory at once. Its entries, and
+  // `max_bytes`, are then common to them. They exclude only processes without it, and cannot erase
+  // entries.
+  bool is_shared = false;
   // False turns every CacheWriteMode::kDirect into kBuffered.
   bool allows_direct_writes = true;
   // FindVerified then omits entries outside the page cache, for which sendfile would wait.
@@ -68,7 +72,8 @@ struct DiskCacheStatistics {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less free space.
   uint64_t evicted_bytes = 0;
-  uint64_t removed_bytes = 0;  // By other processes.
+  uint64_t removed_bytes = 0;  // By other processes, except by eviction.
+  uint64_t foreign_bytes = 0;  // Of the new entries that other processes have added since Open.
   uint64_t corrupt_entry_count = 0;
   uint64_t failed_write_count = 0;
 };
@@ -77,7 +82,7 @@ struct DiskCacheStatistics {
 // none. The oldest segment is evicted whole; an entry that is read shortly before is copied to the
 // newest. A crash may lose or corrupt entries, which verification then drops.
 //
-// Thread-safe. One process writes to a directory at a time.
+// Thread-safe. See DiskCacheOptions::is_shared for several processes.
 class DiskCache {
  public:
   // Returns FailedPrecondition if another process keeps the directory locked.
@@ -129,11 +134,16 @@ class DiskCache {
   // false, and deletes nothing, if a process has the directory open for writing.
   virtual bool ShrinkIfUnused(uint64_t /*max_bytes*/) { return false; }
 
+  // Adds the entries that other processes have written to a shared cache, and drops those that they
+  // have evicted. It may miss the last milliseconds, unlike every write and DropRemovedEntries.
+  // Waits for the disk only after a change.
+  virtual void LoadForeignEntries() {}
+
   // Drops the entries whose files another process has removed, moved or truncated, and closes those
   // files, which frees their space. Waits for the disk.
   virtual absl::Status DropRemovedEntries() { return absl::OkStatus(); }
 
-  // Makes the entries of the two newest segments durable, which includes the last writes.
+  // Makes the entries of the newest segments durable, which includes the last writes.
   virtual absl::Status SyncNewestEntries() { return absl::OkStatus(); }
 
   virtual DiskCacheStatistics GetStatistics() const = 0;

@@ -7,7 +7,8 @@ namespace zenith {
 Status DiskCacheLock::AcquireLock(Duration timeout) {
   if (IsHeld()) return OkStatus();
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
-  StatusOr<FileDescriptor> file = WaitForFileLock(GetPath(), timeout, file_system_);
+  StatusOr<FileDescriptor> file = WaitForFileLock(
+      GetPath(), timeout, file_system_, is_shared_ ? LockMode::kShared : LockMode::kExclusive);
   if (absl::IsFailedPrecondition(file.status())) {
     return FailedPreconditionError(
         "cache directory {} is in use by another process; give each process its own", directory_);

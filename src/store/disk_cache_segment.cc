@@ -1,6 +1,7 @@
 #include "store/disk_cache_segment.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -71,9 +72,7 @@ uint64_t CacheAppend::GetMaxDataBytes() const {
   return size + (is_direct ? 2 * kDirectAlignment : 0);
 }
 
-StatusOr<std::vector<uint32_t>> CacheSegment::ListNumbers(FileSystem& file_system,
-                                                          const std::string& directory) {
-  ZENITH_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory));
+std::set<uint32_t> CacheSegment::ParseNumbers(const std::set<std::string>& names) {
   std::set<uint32_t> numbers;
   for (const std::string& name : names) {
     const std::optional<uint64_t> number = ParseUint64(name.substr(0, name.find('.')));
@@ -82,7 +81,7 @@ StatusOr<std::vector<uint32_t>> CacheSegment::ListNumbers(FileSystem& file_syste
       numbers.insert(static_cast<uint32_t>(*number));
     }
   }
-  return std::vector<uint32_t>(numbers.begin(), numbers.end());
+  return numbers;
 }
 
 CacheSegment::CacheSegment(FileSystem& file_system, const std::string& directory, uint32_t number)
@@ -90,24 +89,67 @@ CacheSegment::CacheSegment(FileSystem& file_system, const std::string& directory
       path_prefix_(fmt::format("{}/{:010}", directory, number)),
       number_(number) {}
 
-StatusOr<std::vector<CacheRecord>> CacheSegment::Open(bool is_read_only) {
-  const StatusOr<std::string> index =
-      ReadFile(file_system_, path_prefix_ + kIndexSuffix, kMaxIndexBytes);
-  const bool has_index = index.ok() && index->starts_with(kIndexHeader);
-  const OpenMode write_mode = has_index ? OpenMode::kReadWrite : OpenMode::kTruncate;
-  const OpenMode mode = is_read_only ? OpenMode::kRead : write_mode;
-  ZENITH_ASSIGN_OR_RETURN(index_, file_system_.OpenFile(path_prefix_ + kIndexSuffix, mode, 0600));
+StatusOr<std::vector<CacheRecord>> CacheSegment::Open(Access access) {
+  const std::string index_path = path_prefix_ + kIndexSuffix;
+  const OpenMode mode = access == Access::kRead ? OpenMode::kRead : OpenMode::kReadWrite;
+  ZENITH_ASSIGN_OR_RETURN(auto index, file_system_.OpenFile(index_path, mode, 0600));
+  if (access == Access::kAppend && flock(index->descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK ? AlreadyExistsError("another process appends to {}", index_path)
+                                : PathError("lock", index_path);
+  }
   ZENITH_ASSIGN_OR_RETURN(data_, file_system_.OpenFile(path_prefix_ + kDataSuffix, mode, 0600));
+  auto records = ReadRecords(*index);
+  if (!records.ok()) records = std::vector<CacheRecord>();
+  if (access == Access::kAppend) {
+    if (record_count_ == 0 && (data_bytes_ > 0 || index->GetSize().value_or(1) > 0)) {
+      for (const char* suffix : {kIndexSuffix, kDataSuffix}) {
+        ZENITH_RETURN_IF_ERROR(
+            file_system_.OpenFile(path_prefix_ + suffix, OpenMode::kTruncate, 0600).status());
+      }
+    }
+    index_ = std::move(index);
+  }
   ZENITH_ASSIGN_OR_RETURN(data_bytes_, data_->GetSize());
   RecordAttributes();
-  if (has_index) record_count_ = (index->size() - kIndexHeader.size()) / sizeof(CacheRecord);
-  std::vector<CacheRecord> records;
-  for (size_t record_index = 0; record_index < record_count_; ++record_index) {
-    CacheRecord record;
-    std::memcpy(&record, index->data() + GetRecordOffset(record_index), sizeof record);
-    if (uint64_t{record.offset} + record.size <= data_bytes_) records.push_back(record);
-  }
   return records;
+}
+
+StatusOr<std::vector<CacheRecord>> CacheSegment::ReadNewRecords() {
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          file_system_.OpenFile(path_prefix_ + kIndexSuffix, OpenMode::kRead));
+  return ReadRecords(*index);
+}
+
+// A writer appends the data before its records, so this reads them in the opposite order.
+StatusOr<std::vector<CacheRecord>> CacheSegment::ReadRecords(File& index) {
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t index_bytes, index.GetSize());
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t data_bytes, data_->GetSize());
+  data_bytes_ = std::max(data_bytes_, data_bytes);  // IsTruncated reports a decrease.
+  std::vector<CacheRecord> records;
+  const uint64_t offset = GetRecordOffset(record_count_);
+  if (index_bytes <= offset || index_bytes > kMaxIndexBytes) return records;
+  if (record_count_ == 0) {
+    std::string header(kIndexHeader.size(), '\0');
+    ZENITH_RETURN_IF_ERROR(index.ReadAt(0, header).status());
+    if (header != kIndexHeader) return records;
+  }
+  records.resize((index_bytes - offset) / sizeof(CacheRecord));
+  ZENITH_ASSIGN_OR_RETURN(const size_t read_bytes,
+                          index.ReadAt(offset, {reinterpret_cast<char*>(records.data()),
+                                                records.size() * sizeof(CacheRecord)}));
+  records.resize(read_bytes / sizeof(CacheRecord));
+  record_count_ += records.size();
+  std::erase_if(records, [&](const CacheRecord& record) {
+    return uint64_t{record.offset} + record.size > data_bytes;
+  });
+  loaded_count_ += records.size();
+  if (!records.empty()) recorded_bytes_ = uint64_t{records.back().offset} + records.back().size;
+  return records;
+}
+
+bool CacheSegment::HasUnrecordedData() const {
+  const uint64_t size = data_->GetSize().value_or(0);
+  return size != recorded_bytes_ && size != AlignUp(recorded_bytes_);
 }
 
 uint64_t CacheSegment::GetRecordOffset(uint64_t record_index) {
@@ -131,6 +173,8 @@ Status CacheSegment::Append(CacheAppend& append) {
                       {reinterpret_cast<const char*>(records.data()), records.size_bytes()}));
   data_bytes_ = range->end_offset;
   record_count_ += records.size();
+  loaded_count_ += records.size();
+  recorded_bytes_ = data_bytes_;
   return OkStatus();
 }
 
@@ -153,6 +197,7 @@ Status CacheSegment::EraseIf(absl::FunctionRef<bool(const CacheKey&)> should_era
     // Open skips a record that ends beyond the data file.
     std::memset(index->data() + offset, 0xff, sizeof record);
     has_erased = true;
+    loaded_count_ -= std::min<uint64_t>(loaded_count_, 1);
   }
   ZENITH_ASSIGN_OR_RETURN(const uint64_t file_size, data_->GetSize());
   recorded_ranges.push_back({file_size, file_size});
@@ -257,6 +302,10 @@ CacheSegment::FileState CacheSegment::GetFileState(const std::set<std::string>& 
 bool CacheSegment::IsUnlinked() const {
   struct stat attributes {};
   return fstat(descriptor(), &attributes) == 0 && attributes.st_nlink == 0;
+}
+
+bool CacheSegment::IsSameFile(const CacheSegment& other) const {
+  return GetInodeNumber(*data_) == GetInodeNumber(*other.data_);
 }
 
 void CacheSegment::RemoveFiles() {

@@ -43,6 +43,8 @@ struct CacheAppend {
 // Callers serialize the rest.
 class CacheSegment {
  public:
+  enum class Access { kRead, kAppend };
+
   // What other processes have done to the files.
   enum class FileState {
     kComplete,
@@ -53,14 +55,18 @@ class CacheSegment {
   // Allows for the last, partial filesystem blocks of both files.
   static constexpr uint64_t kOverheadBytes = 8192;
 
-  // Returns the numbers of the segments in `directory`, in ascending order.
-  static StatusOr<std::vector<uint32_t>> ListNumbers(FileSystem& file_system,
-                                                     const std::string& directory);
+  // Returns the numbers of the segments that have a file in the listing `names`.
+  static std::set<uint32_t> ParseNumbers(const std::set<std::string>& names);
 
   CacheSegment(FileSystem& file_system, const std::string& directory, uint32_t number);
 
-  // Returns the entries. Files that are missing, or of another version, give an empty segment.
-  StatusOr<std::vector<CacheRecord>> Open(bool is_read_only);
+  // Returns the entries. Files of another version give an empty segment. kAppend creates missing
+  // files and locks the segment until Seal, or returns kAlreadyExists if another process has it.
+  StatusOr<std::vector<CacheRecord>> Open(Access access);
+  // Returns the entries that another process has appended since the last call, or since Open.
+  StatusOr<std::vector<CacheRecord>> ReadNewRecords();
+  // True if the data file continues after the last entry.
+  bool HasUnrecordedData() const;
 
   // On success, the offsets of `append.records` have become positions in the segment.
   Status Append(CacheAppend& append);
@@ -75,7 +81,7 @@ class CacheSegment {
   // Writes the buffered data to the disk, so that the kernel can reclaim its pages.
   void FlushData();
 
-  // Releases the descriptors that only Append needs.
+  // Releases the lock, and the descriptors that only Append needs.
   void Seal() {
     index_.reset();
     direct_data_.reset();
@@ -84,6 +90,7 @@ class CacheSegment {
   // `names` is a listing of the directory that began after Open.
   FileState GetFileState(const std::set<std::string>& names) const;
   bool IsUnlinked() const;
+  bool IsSameFile(const CacheSegment& other) const;
   bool IsTruncated() const { return data_->GetSize().value_or(data_bytes_) < data_bytes_; }
 
   // The data stays readable until this object is destroyed.
@@ -108,6 +115,8 @@ class CacheSegment {
   // Written through the page cache since FlushData.
   uint64_t dirty_bytes() const { return dirty_bytes_; }
   uint64_t record_count() const { return record_count_; }
+  // Excludes the records that are erased or invalid.
+  uint64_t loaded_count() const { return loaded_count_; }
 
  private:
   struct DataRange {
@@ -116,6 +125,7 @@ class CacheSegment {
   };
 
   static uint64_t GetRecordOffset(uint64_t record_index);
+  StatusOr<std::vector<CacheRecord>> ReadRecords(File& index);
   uint64_t ComputeAttributeDigest() const;
   // These return the range of the data file that they have written.
   StatusOr<DataRange> WriteBuffered(const CacheAppend& append);
@@ -135,6 +145,8 @@ class CacheSegment {
   uint64_t data_bytes_ = 0;
   uint64_t dirty_bytes_ = 0;
   uint64_t record_count_ = 0;
+  uint64_t loaded_count_ = 0;
+  uint64_t recorded_bytes_ = 0;  // The end of the last entry.
   std::atomic<uint64_t> attribute_digest_{0};
 };
 

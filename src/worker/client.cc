@@ -17,7 +17,6 @@
 #include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
 #include "worker/revision/revision_finder.h"
-#include "worker/revision/revision_floor.h"
 #include "worker/revision/revision_tracker.h"
 #include "worker/revision/tag_follower.h"
 
@@ -48,7 +47,10 @@ class ClientImpl final : public Client {
     if (options_.enable_speculation) planner_.LoadIndex();
     ZENITH_RETURN_IF_ERROR(tracker_.Start());
     if (!options_.tag.empty()) ZENITH_RETURN_IF_ERROR(tag_follower_.Start());
-    if (options_.floor != nullptr) ZENITH_RETURN_IF_ERROR(ApplyFloor(*options_.floor));
+    const Revision first =
+        options_.tag.empty() ? tracker_.GetRevision() : tag_follower_.GetRevision();
+    ZENITH_RETURN_IF_ERROR(state_.ApplyFloor(first.number, *tracker_.GetManifest(),
+                                             tag_follower_.FindVoidedRevision().has_value()));
     poller_.Start();
     return OkStatus();
   }
@@ -97,10 +99,7 @@ class ClientImpl final : public Client {
     return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());
   }
   StatusOr<uint64_t> LoadRecordedNumber() override {
-    StatusOr<uint64_t> number =
-        options_.tag.empty() ? tracker_.LoadRecordedNumber() : tag_follower_.LoadRecordedNumber();
-    if (!number.ok() || options_.floor == nullptr) return number;
-    return std::max(*number, options_.floor->LoadNumber(tracker_.GetManifest()->key_list));
+    return state_.LoadHighestNumber(*tracker_.GetManifest());
   }
   void ScheduleCatalogRenewal(const std::vector<ObjectRef>& used_roots,
                               const ObjectRef& target_root) override {
@@ -118,7 +117,8 @@ class ClientImpl final : public Client {
   }
   DiskCacheUsage GetDiskCacheUsage() const override {
     const DiskCacheStatistics disk = disk_->GetStatistics();
-    return {disk.capacity_bytes, disk.used_bytes, writer_.GetStatistics().finished_bytes};
+    return {disk.capacity_bytes, disk.used_bytes,
+            writer_.GetStatistics().finished_bytes + disk.foreign_bytes};
   }
   uint64_t RenewBlock(const BlockRef& block) override {
     return disk_->Renew(block.hash) + disk_->Renew(block.pack.hash);
@@ -178,15 +178,6 @@ class ClientImpl final : public Client {
   }
 
  private:
-  Status ApplyFloor(RevisionFloor& floor) {
-    const auto manifest = tracker_.GetManifest();
-    const uint64_t number =
-        options_.tag.empty() ? manifest->manifest.revision : tag_follower_.GetRevision().number;
-    // The cache's record may be from a version without a floor.
-    if (!tag_follower_.FindVoidedRevision()) floor.RecordRevision(number, *manifest).IgnoreError();
-    return options_.start_from_record ? OkStatus() : floor.CheckRevision(number, *manifest);
-  }
-
   const ClientOptions options_;
   const std::unique_ptr<ErrorLog> errors_;
   const std::unique_ptr<ReadHealth> read_health_;
@@ -221,9 +212,10 @@ class ClientImpl final : public Client {
   PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, executor_, *errors_, prefetch_pool_},
                            options_.report_traces,
                            options_.recorder};
-  RevisionTracker tracker_{options_, *fetcher_, catalogs_, *errors_};
-  RevisionFinder finder_{options_, tracker_, catalogs_};
-  TagFollower tag_follower_{options_, tracker_, catalogs_};
+  MountStateStore state_{options_, [this] { catalogs_.SyncObjects(); }, *errors_};
+  RevisionTracker tracker_{options_, *fetcher_, catalogs_, state_, *errors_};
+  RevisionFinder finder_{options_, tracker_, catalogs_, state_};
+  TagFollower tag_follower_{options_, tracker_, catalogs_, state_};
   ManifestPoller poller_{*fetcher_, tracker_, *errors_};
 };
 

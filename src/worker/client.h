@@ -22,7 +22,7 @@ namespace zenith {
 struct DiskCacheUsage {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
-  uint64_t written_bytes = 0;  // Fetched by this client. Renewals do not count.
+  uint64_t written_bytes = 0;  // Fetched by any client of the cache. Renewals do not count.
 };
 
 class TagFollower;

@@ -56,9 +56,9 @@ class Server(Process):
 
 
 class Mount(Process):
-    def __init__(self, path, urls, options):
+    def __init__(self, path, urls, options, cache_directory=None):
         self.path = path
-        self.cache_directory = path.with_suffix(".cache")
+        self.cache_directory = cache_directory or path.with_suffix(".cache")
         path.mkdir()
         arguments = ["mount", ",".join(urls), path, "--cache", self.cache_directory, *options]
         super().__init__([*arguments, "--foreground"], path.with_suffix(".log"), "mounted on ")

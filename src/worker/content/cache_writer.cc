@@ -24,6 +24,8 @@ constexpr uint64_t kUrgentReserveBytes = 8 * kMiB;
 constexpr std::chrono::seconds kStallTimeout{5};
 // Delays an adoption, which the freshness bound includes.
 constexpr std::chrono::seconds kMaxSyncWaitTime{1};
+// How soon an idle mount sees the entries of other mounts, which may evict its catalogs.
+constexpr std::chrono::seconds kForeignEntryInterval{1};
 // RetainCatalogs runs this often per turnover of the disk cache.
 constexpr uint64_t kRetentionsPerCacheTurnover = 32;
 
@@ -145,7 +147,13 @@ std::vector<CacheWriter::Write> CacheWriter::TakeBatch() {
   const uint64_t max_batch_bytes = std::clamp<uint64_t>(
       disk_.GetStatistics().capacity_bytes / kRetentionsPerCacheTurnover, 1, kMaxBatchBytes);
   MutexLock lock(mutex_);
-  while (batch_.empty() && !is_stopping_) batch_changed_.wait(lock);
+  while (batch_.empty() && !is_stopping_) {
+    if (batch_changed_.wait_for(lock, kForeignEntryInterval) != std::cv_status::timeout) continue;
+    lock.unlock();
+    disk_.LoadForeignEntries();
+    RetainCatalogs(/*written_bytes=*/0);
+    lock.lock();
+  }
   if (!is_batch_due_ && !is_stopping_) batch_changed_.wait_for(lock, kBatchDelay);
   std::vector<Write> batch;
   for (uint64_t size = 0; size < max_batch_bytes && !batch_.empty(); batch_.pop_front()) {
@@ -194,8 +202,10 @@ uint64_t CacheWriter::WriteBatch(std::span<const Write> batch) {
 }
 
 void CacheWriter::RetainCatalogs(uint64_t written_bytes) {
-  const uint64_t capacity_bytes = disk_.GetStatistics().capacity_bytes;
-  bytes_since_retention_ += written_bytes;
+  const DiskCacheStatistics disk = disk_.GetStatistics();
+  const uint64_t capacity_bytes = disk.capacity_bytes;
+  bytes_since_retention_ +=
+      written_bytes + disk.foreign_bytes - std::exchange(foreign_bytes_, disk.foreign_bytes);
   if (bytes_since_retention_ <= capacity_bytes / kRetentionsPerCacheTurnover) return;
   bytes_since_retention_ = 0;
   // The disk cache does not see the uses of a decoded catalog.

@@ -82,6 +82,7 @@ class CacheWriter {
   ErrorLog& errors_;
   // These belong to the writer thread.
   uint64_t bytes_since_retention_ = 0;
+  uint64_t foreign_bytes_ = 0;  // Of DiskCacheStatistics, at the last RetainCatalogs.
   MonotonicTime next_direct_write_time_;
 
   mutable Mutex mutex_;

@@ -67,6 +67,10 @@ class LayeredCache final : public DiskCache {
     return layers_.empty() ? std::nullopt : layers_.front()->FindVerified(hash);
   }
 
+  void LoadForeignEntries() override {
+    if (!layers_.empty()) layers_.front()->LoadForeignEntries();
+  }
+
   Status DropRemovedEntries() override {
     Status status;
     for (const auto& layer : layers_) status.Update(layer->DropRemovedEntries());
@@ -130,6 +134,7 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
          .max_bytes = max_bytes,
          .max_entries = GetShareBytes(kCacheIndexMemory) / kMaxIndexBytesPerEntry,
          .lock_timeout = lock_timeout,
+         .is_shared = true,
          .allows_direct_writes = allows_direct_writes,
          .file_system = file_system.get()});
   };
@@ -137,8 +142,10 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
   auto own =
       open_writable_layer(own_index, waits_for_lock ? kLockTimeout : std::chrono::milliseconds(0));
   while (absl::IsFailedPrecondition(own.status()) && own_index + 1 < kMaxSubdirectoryCount) {
-    LogWarning("another process uses {}; trying the next directory, which has its own size limit",
-               Quote(get_path(own_index)));
+    LogWarning(
+        "a mount of an older version uses {}; trying the next directory, which has its own size "
+        "limit",
+        Quote(get_path(own_index)));
     own = open_writable_layer(++own_index, {});
   }
   if (!own.ok() && !may_be_read_only) return own.status();

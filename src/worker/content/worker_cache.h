@@ -9,13 +9,13 @@
 
 namespace zenith {
 
-// Each process writes to a subdirectory of its own, of at most `max_bytes`. It also reads what the
-// other subdirectories held when it started, so that it can mount offline while an earlier mount is
-// still exiting, or is kept alive by a container. Those that no process writes to count towards
-// `max_bytes`, and new entries evict theirs first.
+// All processes share the subdirectory data-0, and one limit of `max_bytes`. Version 0.4.0 and
+// older lock a subdirectory for each process, so while one has data-0, the next is shared instead.
+// A process also reads what the other subdirectories held when it started. Those that no process
+// writes to count towards `max_bytes`, and new entries evict theirs first.
 //
 // With `may_be_read_only`, it also succeeds if no subdirectory can be written. With
-// `waits_for_lock`, it gives the daemon of an earlier mount time to release the first one.
+// `waits_for_lock`, it gives the daemon of an older version time to release the first one.
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes,
                                                      bool allows_direct_writes = true,

@@ -9,10 +9,15 @@
 namespace zenith {
 namespace {
 
-TEST(WorkerCacheTest, ReadsTheEntriesOfOtherProcesses) {
+// Opens the subdirectory `name` as version 0.4.0 does.
+StatusOr<std::unique_ptr<DiskCache>> OpenUnsharedCache(const std::string& path, const char* name) {
+  return DiskCache::Open({.directory = path + "/" + name, .max_bytes = kMiB});
+}
+
+TEST(WorkerCacheTest, ReadsTheEntriesOfAnOlderVersionThatStillRuns) {
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath("cache");
-  ASSERT_OK_AND_ASSIGN(auto first, OpenWorkerCache(path, kMiB));
+  ASSERT_OK_AND_ASSIGN(auto first, OpenUnsharedCache(path, "data-0"));
   ASSERT_OK(first->Put(ComputeHash("first"), "first"));
 
   ASSERT_OK_AND_ASSIGN(auto second, OpenWorkerCache(path, kMiB));
@@ -48,13 +53,11 @@ uint64_t SumFileSizes(const std::string& directory) {
   return byte_count;
 }
 
-TEST(WorkerCacheTest, NewEntriesEvictThoseOfEndedProcessesOnly) {
+TEST(WorkerCacheTest, NewEntriesEvictThoseOfAnOlderVersionOnceItHasEnded) {
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath("cache");
-  ASSERT_OK_AND_ASSIGN(auto first, OpenWorkerCache(path, kMiB));
-  ASSERT_OK_AND_ASSIGN(auto second, OpenWorkerCache(path, kMiB));
+  ASSERT_OK_AND_ASSIGN(auto second, OpenUnsharedCache(path, "data-1"));
   const Hash hash = FillCache(*second, 'a');
-  first.reset();
   ASSERT_OK_AND_ASSIGN(const auto third, OpenWorkerCache(path, kMiB));
   FillCache(*third, 'b');
   const uint64_t second_bytes = SumFileSizes(path + "/data-1");

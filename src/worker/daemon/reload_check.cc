@@ -14,6 +14,7 @@
 #include "worker/daemon/process_handle.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/index_lookup.h"
+#include "worker/revision/record_directory.h"
 #include "worker/revision/trust_store.h"
 
 namespace zenith {
@@ -27,9 +28,9 @@ Status MakeFixedOptionError(std::string_view description) {
 StatusOr<std::optional<VerifiedManifest>> LoadRecord(const ClientOptions& options,
                                                      const MountInputs& current) {
   const auto file_system = MakeCacheFileSystem(options.cache_directory);
-  const TrustStore store(*file_system, options.cache_directory + "/trust",
-                         PublicKey::FromHex(current.trusted_root).value_or(options.trusted_root));
-  return store.Load();
+  const PublicKey root = PublicKey::FromHex(current.trusted_root).value_or(options.trusted_root);
+  const std::string directory = SelectRecordDirectory(*file_system, options.cache_directory, root);
+  return TrustStore(*file_system, directory + "/trust", root).Load();
 }
 
 // Another root key is accepted if it vouches for the recorded manifest, as after a rotation. If the
@@ -93,8 +94,10 @@ Status CheckSources(const ClientOptions& options, const MountInputs& current,
       !HasSourceChanged(options, current, kRouteIndex))
     return OkStatus();
   const auto file_system = MakeCacheFileSystem(options.cache_directory);
-  PublishedReplicaStore published(*file_system, options.cache_directory + "/trust",
-                                  options.trusted_root);
+  PublishedReplicaStore published(
+      *file_system,
+      SelectRecordDirectory(*file_system, options.cache_directory, options.trusted_root) + "/trust",
+      options.trusted_root);
   // The answer of a published replica would not show that a new URL works.
   const bool uses_published_replicas = options.follows_published_replicas && !has_new_urls;
   if (uses_published_replicas) published.Load();

@@ -9,7 +9,8 @@
 namespace zenith {
 
 // Answers the file requests of an untrusted mount daemon. Thread-safe. The daemon may
-// - use the subdirectories data-N, tags and trust of the cache, whose files thus stay root's,
+// - use the subdirectories data-N, repositories, tags and trust of the cache, whose files thus stay
+//   root's,
 // - read the index and the segments of the mount's store, if it has one, and
 // - list the threads in /proc, and read those of their files that only hidepid hides from a user.
 class BrokerFileService {

@@ -29,8 +29,8 @@ ResolvedTag MakeUncertainTag(std::string_view name, const Revision& revision,
 }  // namespace
 
 RevisionFinder::RevisionFinder(const ClientOptions& options, RevisionTracker& tracker,
-                               CatalogStore& catalogs)
-    : options_(options), tracker_(tracker), catalogs_(catalogs) {}
+                               CatalogStore& catalogs, MountStateStore& state)
+    : options_(options), tracker_(tracker), catalogs_(catalogs), state_(state) {}
 
 StatusOr<Revision> RevisionFinder::FindRevision(uint64_t number,
                                                 std::optional<uint32_t> job_user_id) {
@@ -145,7 +145,7 @@ Status RevisionFinder::SaveTagRecord(std::string_view name,
   const auto promise = std::make_shared<std::promise<Status>>();
   std::future<Status> result = promise->get_future();
   const auto save_record = [this, promise, manifest, tag = std::string(name)] {
-    const Status status = OpenTagRecord(tag).Save(*manifest);
+    const Status status = state_.OpenTagRecord(tag).Save(*manifest);
     if (!status.ok()) LogWarning("tag {} may not resolve offline: {}", Quote(tag), status);
     promise->set_value(status);
   };
@@ -166,7 +166,7 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   const auto manifest = tracker_.GetManifest();
   std::optional<VerifiedManifest> record;
   for (const std::string_view record_name : {name, kAllTagsRecordName}) {
-    auto candidate = OpenTagRecord(record_name).Load().value_or(std::nullopt);
+    auto candidate = state_.OpenTagRecord(record_name).Load().value_or(std::nullopt);
     if (candidate && CompareManifests(*manifest, *candidate) != ManifestOrder::kVoidsCurrent &&
         (!record || candidate->manifest.revision > record->manifest.revision)) {
       record = std::move(candidate);
@@ -178,12 +178,6 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   const MutexLock lock(mutex_);
   if (std::exchange(offline_manifest_, manifest) != manifest) offline_revisions_.clear();
   return offline_revisions_[revision.number] = revision;
-}
-
-TrustStore RevisionFinder::OpenTagRecord(std::string_view name) const {
-  return {tracker_.cache_file_system(),
-          fmt::format("{}/tags/{}", options_.cache_directory, ComputeHash(name)),
-          options_.trusted_root};
 }
 
 }  // namespace zenith

@@ -18,7 +18,8 @@ namespace zenith {
 // cached, and serves during an outage. CacheTags writes one such record for all tags.
 class RevisionFinder {
  public:
-  RevisionFinder(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs);
+  RevisionFinder(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs,
+                 MountStateStore& state);
 
   // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
   StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
@@ -36,11 +37,11 @@ class RevisionFinder {
   Status SaveTagRecord(std::string_view name,
                        const std::shared_ptr<const VerifiedManifest>& manifest, Duration timeout);
   StatusOr<Revision> FindTagOffline(std::string_view name);
-  TrustStore OpenTagRecord(std::string_view name) const;
 
   const ClientOptions& options_;
   RevisionTracker& tracker_;
   CatalogStore& catalogs_;
+  MountStateStore& state_;
 
   Mutex mutex_;
   // By `job_user_id`, so that no job waits for another user's refreshes or mistyped names.

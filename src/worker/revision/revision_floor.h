@@ -53,10 +53,4 @@ class RevisionFloor {
   bool has_failed_ = false;  // The last write.
 };
 
-// True if `options.floor` alone keeps a later mount from going back behind `manifest`. After a
-// rotation it does not: that mount may trust the new root key, which has another floor.
-inline bool IsFloorSufficient(const ClientOptions& options, const VerifiedManifest& manifest) {
-  return options.floor != nullptr && manifest.key_list.root_key == options.trusted_root;
-}
-
 }  // namespace zenith

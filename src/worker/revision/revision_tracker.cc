@@ -5,10 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "fetch/latest_manifest.h"
-#include "worker/privilege/broker_client.h"
 #include "worker/revision/index_lookup.h"
-#include "worker/revision/revision_floor.h"
-#include "worker/revision/shared_trust_record.h"
 
 namespace zenith {
 namespace {
@@ -19,16 +16,15 @@ constexpr std::chrono::seconds kTimeoutWithoutRecord{10};
 }  // namespace
 
 RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
-                                 CatalogStore& catalogs, ErrorLog& errors)
+                                 CatalogStore& catalogs, MountStateStore& state, ErrorLog& errors)
     : options_(options),
       fetcher_(fetcher),
       catalogs_(catalogs),
+      state_(state),
       errors_(errors),
-      file_system_(MakeCacheFileSystem(options.cache_directory)),
-      revision_log_(*file_system_, options.cache_directory + "/trust/revisions",
+      revision_log_(state.file_system(), state.GetTrustDirectory() + "/revisions",
                     options.trusted_root, catalogs.local_reader()),
-      trust_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root),
-      replica_store_(*file_system_, options.cache_directory + "/trust", options.trusted_root) {}
+      replica_store_(state.file_system(), state.GetTrustDirectory(), options.trusted_root) {}
 
 Status RevisionTracker::Start() {
   ZENITH_RETURN_IF_ERROR(AdoptFirstRevision());
@@ -36,37 +32,14 @@ Status RevisionTracker::Start() {
   if (options_.needs_current_revision && GetLastContactTime() &&
       fetcher_.sources().proxy_count() > 0)
     Refresh(/*bypass_cache=*/true).IgnoreError();
-  const MutexLock lock(mutex_);
-  signers_ = options_.signers != nullptr ? options_.signers : &own_signers_;
-  // A daemon that keeps no history may have put a voided revision in the live tree. The adopted
-  // revision is then no successor of that.
-  const Manifest& adopted = manifest_->manifest;
-  const uint64_t live_number = options_.live_revision_number;
-  if (live_number > signers_->GetHighestRevision() && live_number >= adopted.revision &&
-      (live_number != adopted.revision || options_.live_root != adopted.root) &&
-      std::ranges::any_of(manifest_->key_list.revoked_signing_keys, [&](const auto& revoked) {
-        return live_number > revoked.last_valid_revision;
-      })) {
-    signers_->AddUnknownSigner(live_number);
-  }
-  signers_->AddManifest(adopted.signing_key, adopted.revision);
+  state_.StartSignerHistory(*GetManifest());
   return OkStatus();
-}
-
-StatusOr<std::optional<VerifiedManifest>> RevisionTracker::LoadRecord() {
-  StatusOr<std::optional<VerifiedManifest>> stored = trust_store_.Load();
-  if (options_.shared_record == nullptr || !options_.start_from_record) return stored;
-  std::optional<VerifiedManifest> shared = options_.shared_record->Load(options_.trusted_root);
-  if (!IsNewerRecord(shared, stored.value_or(std::nullopt))) return stored;
-  if (!stored.ok()) errors_.AddError(fmt::format("the cache is unreadable: {}", stored.status()));
-  record_writer_.StartWrite(MakeCacheWrite(*shared));
-  return shared;
 }
 
 Status RevisionTracker::AdoptFirstRevision() {
   revision_log_.StartLoad();
   MutexLock lock(adoption_mutex_);
-  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, LoadRecord());
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, state_.LoadManifest());
   replica_store_.Load();
   if (record) FollowPublishedReplicas(*record);
   lock.unlock();
@@ -157,7 +130,7 @@ Status RevisionTracker::CheckPendingWrite() const {
 Status RevisionTracker::CheckAdoption() const {
   ZENITH_RETURN_IF_ERROR(CheckPendingWrite());
   ZENITH_RETURN_IF_ERROR(
-      AddContext(record_writer_.CheckCacheRecord(),
+      AddContext(state_.CheckManifestRecord(),
                  fmt::format("cannot record revision {}", GetRevision().number)));
   const MutexLock lock(mutex_);
   const Duration lifetime = std::chrono::seconds(manifest_->manifest.lifetime_seconds);
@@ -222,30 +195,10 @@ Status RevisionTracker::SaveManifest(const VerifiedManifest& manifest) {
                               manifest.manifest.revision, Quote(options_.cache_directory))};
   }
   FollowPublishedReplicas(manifest);
-  // With a tag, the floor belongs to the TagFollower.
-  const RecordWriter::Write write_floor = [&] {
-    return options_.floor != nullptr && options_.tag.empty()
-               ? options_.floor->RecordRevision(manifest.manifest.revision, manifest)
-               : OkStatus();
-  };
-  // Only the cache's record keeps a revoked or retired key from being trusted again.
-  const auto current = GetManifest();
-  const bool is_cache_optional = current != nullptr && IsFloorSufficient(options_, manifest) &&
-                                 current->manifest.key_list == manifest.manifest.key_list;
-  Status status = record_writer_.WriteRecord(MakeCacheWrite(manifest),
-                                             is_cache_optional ? write_floor : nullptr);
-  if (status.ok()) write_floor().IgnoreError();
+  Status status = state_.SaveManifest(manifest, GetManifest().get());
   const MutexLock lock(mutex_);
   pending_write_failure_ = {};
   return status;
-}
-
-RecordWriter::Write RevisionTracker::MakeCacheWrite(const VerifiedManifest& manifest) {
-  return [this, store = trust_store_, manifest] {
-    // After a power loss, the record must still lead to what was cached.
-    if (GetManifest() != nullptr && options_.tag.empty()) catalogs_.SyncObjects();
-    return TrustStore(store).Save(manifest);
-  };
 }
 
 void RevisionTracker::FollowPublishedReplicas(const VerifiedManifest& manifest) {
@@ -259,9 +212,7 @@ void RevisionTracker::Install(VerifiedManifest verified) {
            {{"repository", verified.manifest.repository_name}})
       .Set(static_cast<double>(verified.manifest.revision));
   const MutexLock lock(mutex_);
-  if (options_.shared_record != nullptr) options_.shared_record->Save(verified);
-  if (signers_ != nullptr)
-    signers_->AddManifest(verified.manifest.signing_key, verified.manifest.revision);
+  state_.RecordAdoption(verified);
   manifest_ = std::make_shared<const VerifiedManifest>(std::move(verified));
   freshness_.SetManifest(manifest_);
   revision_log_.AddRevision(MakeRevision(manifest_->manifest), manifest_);
@@ -276,16 +227,9 @@ std::shared_ptr<const VerifiedManifest> RevisionTracker::GetManifest() const {
 
 Revision RevisionTracker::GetRevision() const { return MakeRevision(GetManifest()->manifest); }
 
-StatusOr<uint64_t> RevisionTracker::LoadRecordedNumber() {
-  const MutexLock lock(adoption_mutex_);
-  ZENITH_ASSIGN_OR_RETURN(const std::optional<VerifiedManifest> record, trust_store_.Load());
-  return record ? record->manifest.revision : 0;
-}
-
 Status RevisionTracker::RestoreRecord() {
   const MutexLock lock(adoption_mutex_);
-  ZENITH_ASSIGN_OR_RETURN(const std::optional<VerifiedManifest> record, trust_store_.Load());
-  return record ? OkStatus() : MakeCacheWrite(*GetManifest())();
+  return state_.RestoreManifest(*GetManifest());
 }
 
 std::optional<MonotonicTime> RevisionTracker::GetLastContactTime() const {
@@ -301,7 +245,7 @@ bool RevisionTracker::IsOnline() const {
 
 std::optional<uint64_t> RevisionTracker::FindVoidedRevision() const {
   const MutexLock lock(mutex_);
-  return signers_->FindVoidedRevision(manifest_->key_list);
+  return state_.FindVoidedRevision(manifest_->key_list);
 }
 
 void RevisionTracker::SetAdoptionCallback(std::function<void(const Revision&)> callback) {

@@ -9,21 +9,18 @@
 #include "worker/client_options.h"
 #include "worker/content/catalog_renewal.h"
 #include "worker/revision/freshness.h"
-#include "worker/revision/record_writer.h"
+#include "worker/revision/mount_state_store.h"
 #include "worker/revision/revision.h"
 #include "worker/revision/revision_log.h"
-#include "worker/revision/signer_history.h"
-#include "worker/revision/trust_store.h"
 
 namespace zenith {
 
 // A revision is adopted only once its root catalog is cached and its manifest is durable, so a
-// worker that goes offline afterwards can mount it again. If the cache disk fails, the
-// RevisionFloor suffices, unless the key list changes. Thread-safe.
+// worker that goes offline afterwards can mount it again. Thread-safe.
 class RevisionTracker {
  public:
   RevisionTracker(const ClientOptions& options, Fetcher& fetcher, CatalogStore& catalogs,
-                  ErrorLog& errors);
+                  MountStateStore& state, ErrorLog& errors);
 
   // Adopts the first revision. Call once, before the other methods.
   Status Start();
@@ -37,8 +34,6 @@ class RevisionTracker {
 
   std::shared_ptr<const VerifiedManifest> GetManifest() const;
   Revision GetRevision() const;
-  // Returns the highest number in the cache directory, which other mounts may share. Blocks.
-  StatusOr<uint64_t> LoadRecordedNumber();
   // Records the adopted manifest if the cache has lost its record. Blocks.
   Status RestoreRecord();
   // When a replica last sent a trusted manifest; never, if the client has been offline throughout.
@@ -59,7 +54,6 @@ class RevisionTracker {
   const FreshnessRecord& freshness() const { return freshness_; }
   RevisionLog& revision_log() { return revision_log_; }
   CatalogRenewer& catalog_renewer() { return catalog_renewer_; }
-  FileSystem& cache_file_system() const { return *file_system_; }
 
  private:
   struct Failure {
@@ -68,15 +62,10 @@ class RevisionTracker {
     MonotonicTime time = GetMonotonicTime();
   };
 
-  StatusOr<std::optional<VerifiedManifest>> LoadRecord()
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
   Status AdoptFirstRevision();
   Status Adopt(VerifiedManifest candidate);
   Status CacheAndInstall(VerifiedManifest candidate);
   Status SaveManifest(const VerifiedManifest& manifest)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
-  // Returns the write of `manifest` to the cache, which any thread may call.
-  RecordWriter::Write MakeCacheWrite(const VerifiedManifest& manifest)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
   void FollowPublishedReplicas(const VerifiedManifest& manifest)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
@@ -86,15 +75,14 @@ class RevisionTracker {
   const ClientOptions& options_;
   Fetcher& fetcher_;
   CatalogStore& catalogs_;
+  MountStateStore& state_;
   ErrorLog& errors_;
-  const std::unique_ptr<FileSystem> file_system_;
   FreshnessRecord freshness_;
   RevisionLog revision_log_;
   CatalogRenewer catalog_renewer_{catalogs_,
                                   std::bind_front(&RevisionLog::KeepRevision, &revision_log_)};
 
   Mutex adoption_mutex_;  // Serializes adoptions.
-  TrustStore trust_store_ ABSL_GUARDED_BY(adoption_mutex_);
   PublishedReplicaStore replica_store_ ABSL_GUARDED_BY(adoption_mutex_);
   std::function<void(const Revision&)> adoption_callback_ ABSL_GUARDED_BY(adoption_mutex_);
 
@@ -107,9 +95,6 @@ class RevisionTracker {
   // Applies if the running write of a manifest outlasts the timeout.
   Failure pending_write_failure_ ABSL_GUARDED_BY(mutex_);
   Failure verification_failure_ ABSL_GUARDED_BY(mutex_);
-  SignerHistory own_signers_ = {};  // Used without ClientOptions::signers.
-  SignerHistory* signers_ ABSL_GUARDED_BY(mutex_) = nullptr;  // Set at the end of Start.
-  RecordWriter record_writer_;
 };
 
 }  // namespace zenith

@@ -5,15 +5,10 @@
 #include "base/logging.h"
 #include "store/export_reader.h"
 #include "worker/revision/index_lookup.h"
-#include "worker/revision/revision_floor.h"
 
 namespace zenith {
 
 Status TagFollower::Start() {
-  // A tag name has no slash, so this differs from every directory of RevisionFinder.
-  directory_ = fmt::format(
-      "{}/tags/{}", options_.cache_directory,
-      ComputeHash(tracker_.GetManifest()->manifest.repository_name + "/" + options_.tag));
   if (const Status status = LoadRecord(); !status.ok()) {
     if (!options_.start_from_record) return status;
     LogWarning("the record of tag {} is unreadable: {}", Quote(options_.tag), status);
@@ -54,19 +49,14 @@ StatusOr<TagFollower::TagState> TagFollower::LookUpState(const TreeReader& reade
 }
 
 Status TagFollower::LoadRecord() {
-  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, OpenTrustStore().Load());
-  // A running mount keeps a voided record, so that FindVoidedRevision still reports it.
-  if (!record ||
-      (!options_.start_from_record &&
-       CompareManifests(*tracker_.GetManifest(), *record) == ManifestOrder::kVoidsCurrent)) {
-    return RemoveRecordedNumbersBelow(UINT64_MAX);
-  }
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t number, LoadRecordedNumber());
-  if (number == 0) return OkStatus();
-  const auto revision = LookUpRevision(catalogs_.local_reader(), record->manifest, number);
+  ZENITH_ASSIGN_OR_RETURN(const FollowedRecord record,
+                          state_.LoadFollowed(*tracker_.GetManifest()));
+  if (record.number == 0) return OkStatus();
+  const auto revision =
+      LookUpRevision(catalogs_.local_reader(), record.manifest->manifest, record.number);
   const MutexLock lock(mutex_);
-  recorded_number_ = number;
-  recorded_manifest_ = std::make_shared<const VerifiedManifest>(*std::move(record));
+  recorded_number_ = record.number;
+  recorded_manifest_ = record.manifest;
   revision_ = revision.value_or(Revision());
   return OkStatus();
 }
@@ -111,11 +101,6 @@ Status TagFollower::ApplyStep(const Step& step) {
   return Advance(step.manifest, step.revision);
 }
 
-StatusOr<uint64_t> TagFollower::LoadRecordedNumber() const {
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListRecordedNumbers());
-  return numbers.empty() ? 0 : std::ranges::max(numbers);
-}
-
 Status TagFollower::RestoreRecord(const TreeReader& reader) {
   const MutexLock update_lock(update_mutex_);
   MutexLock lock(mutex_);
@@ -123,14 +108,18 @@ Status TagFollower::RestoreRecord(const TreeReader& reader) {
   const uint64_t number = recorded_number_;
   lock.unlock();
   if (manifest == nullptr) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t stored_number, LoadRecordedNumber());
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t stored_number,
+                          state_.LoadFollowedNumber(manifest->manifest));
   Status status = LookUpRevision(reader, manifest->manifest, number).status();
   if (stored_number != 0) return OkStatus();
-  if (status.ok()) return SaveRecord(*manifest, number);
+  const bool has_cached_objects = IsResolved(GetRevision());
+  if (status.ok()) return state_.WriteFollowed({number, manifest}, has_cached_objects);
   // Garbage collection may have removed the index of `manifest`.
   const ManifestPtr adopted = tracker_.GetManifest();
   ZENITH_ASSIGN_OR_RETURN(const Revision listed, LookUpRevision(reader, adopted->manifest, number));
-  return listed == GetRevision() && !FindVoidedRevision() ? SaveRecord(*adopted, number) : status;
+  return listed == GetRevision() && !FindVoidedRevision()
+             ? state_.WriteFollowed({number, adopted}, has_cached_objects)
+             : status;
 }
 
 Status TagFollower::UpdateRoot() {
@@ -142,33 +131,15 @@ Status TagFollower::UpdateRoot() {
   return current == followed ? OkStatus() : Advance(manifest, current);
 }
 
-Status TagFollower::SaveRecord(const VerifiedManifest& manifest, uint64_t number) const {
-  FileSystem& file_system = tracker_.cache_file_system();
-  if (IsResolved(GetRevision())) catalogs_.SyncObjects();
-  ZENITH_RETURN_IF_ERROR(OpenTrustStore().Save(manifest));
-  const std::string path = fmt::format("{}/{}", directory_, number);
-  ZENITH_RETURN_IF_ERROR(file_system.OpenFile(path, OpenMode::kReadWrite).status());
-  ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(directory_));
-  ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(options_.cache_directory));
-  RemoveRecordedNumbersBelow(number).IgnoreError();
-  return OkStatus();
-}
-
 Status TagFollower::CheckCacheRecord() const {
-  return AddContext(record_writer_.CheckCacheRecord(), "cannot record tag " + Quote(options_.tag));
+  return AddContext(state_.CheckFollowedRecord(), "cannot record tag " + Quote(options_.tag));
 }
 
 Status TagFollower::Advance(const ManifestPtr& manifest, const Revision& revision) {
   ZENITH_RETURN_IF_ERROR(catalogs_.WaitForObject(revision.root).status());
-  if (const Revision followed = GetRevision(); IsResolved(followed))
-    tracker_.catalog_renewer().RenewCatalogs(followed.root, revision.root);
-  const RecordWriter::Write write_floor = [&] {
-    return options_.floor->RecordRevision(revision.number, *manifest);
-  };
-  ZENITH_RETURN_IF_ERROR(record_writer_.WriteRecord(
-      [this, manifest, number = revision.number] { return SaveRecord(*manifest, number); },
-      IsFloorSufficient(options_, *manifest) ? write_floor : nullptr));
-  if (options_.floor != nullptr) write_floor().IgnoreError();
+  const Revision followed = GetRevision();
+  if (IsResolved(followed)) tracker_.catalog_renewer().RenewCatalogs(followed.root, revision.root);
+  ZENITH_RETURN_IF_ERROR(state_.SaveFollowed({revision.number, manifest}, IsResolved(followed)));
   tracker_.revision_log().AddRevision(revision, manifest);
   LogInfo("following tag {} to revision {}", Quote(options_.tag), revision.number);
   const MutexLock lock(mutex_);
@@ -217,30 +188,6 @@ std::optional<uint64_t> TagFollower::FindVoidedRevision() const {
       recorded_manifest_ != nullptr &&
       CompareManifests(*manifest, *recorded_manifest_) == ManifestOrder::kVoidsCurrent;
   return is_voided ? std::optional(recorded_number_) : std::nullopt;
-}
-
-StatusOr<std::vector<uint64_t>> TagFollower::ListRecordedNumbers() const {
-  const auto names = tracker_.cache_file_system().ListDirectory(directory_);
-  if (!IsConclusive(names.status())) return names.status();
-  std::vector<uint64_t> numbers;
-  for (const std::string& name : names.value_or(std::vector<std::string>())) {
-    if (const std::optional<uint64_t> number = ParseUint64(name)) numbers.push_back(*number);
-  }
-  return numbers;
-}
-
-Status TagFollower::RemoveRecordedNumbersBelow(uint64_t end_number) const {
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListRecordedNumbers());
-  for (const uint64_t number : numbers) {
-    if (number >= end_number) continue;
-    ZENITH_RETURN_IF_ERROR(
-        tracker_.cache_file_system().RemoveFile(fmt::format("{}/{}", directory_, number)));
-  }
-  return OkStatus();
-}
-
-TrustStore TagFollower::OpenTrustStore() const {
-  return {tracker_.cache_file_system(), directory_, options_.trusted_root};
 }
 
 }  // namespace zenith

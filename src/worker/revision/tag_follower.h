@@ -15,8 +15,8 @@ inline constexpr std::string_view kExportTag = "export/highest";
 
 // The followed revision is the highest that the tag has named in an Update that may advance. It is
 // durable before anybody sees it, so it does not decrease if the tag is moved back or deleted, also
-// across restarts. The record is a directory in the cache with the manifest of that Update, whose
-// index serves an offline start, and an empty file whose name is the revision number. Thread-safe.
+// across restarts. The record has the manifest of that Update, whose index serves an offline
+// start. Thread-safe.
 class TagFollower {
  public:
   // A revision to follow, and the manifest that names it.
@@ -25,8 +25,9 @@ class TagFollower {
     Revision revision;
   };
 
-  TagFollower(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs)
-      : options_(options), tracker_(tracker), catalogs_(catalogs) {}
+  TagFollower(const ClientOptions& options, RevisionTracker& tracker, CatalogStore& catalogs,
+              MountStateStore& state)
+      : options_(options), tracker_(tracker), catalogs_(catalogs), state_(state) {}
 
   // Call once, after RevisionTracker::Start. Fails if there is no revision to follow, unless
   // `start_from_record` is set; GetRevision may then return number 0.
@@ -36,8 +37,6 @@ class TagFollower {
   std::optional<Step> Update(bool may_advance);
   // Does nothing if the followed revision has reached that of `step`. Blocks.
   Status ApplyStep(const Step& step);
-  // Returns the highest number that a mount of the cache directory has followed the tag to.
-  StatusOr<uint64_t> LoadRecordedNumber() const;
   // Loads the index catalogs that Start needs with `reader`, and writes the record if the cache has
   // lost it. Blocks.
   Status RestoreRecord(const TreeReader& reader);
@@ -67,21 +66,16 @@ class TagFollower {
   uint64_t GetExportedNumber(const Manifest& manifest) const;
   StatusOr<TagState> LookUpState(const TreeReader& reader, const Manifest& manifest) const;
   Status LoadRecord();
-  Status SaveRecord(const VerifiedManifest& manifest, uint64_t number) const;
   // A purge, or the origin's loss of one, gives the followed number another root catalog. Takes
   // that of the adopted manifest. Only for a new mount, because a live tree keeps its root.
   Status UpdateRoot();
   Status Advance(const ManifestPtr& manifest, const Revision& revision);
-  // Returns the revision numbers that have a file in `directory_`.
-  StatusOr<std::vector<uint64_t>> ListRecordedNumbers() const;
-  Status RemoveRecordedNumbersBelow(uint64_t end_number) const;
-  TrustStore OpenTrustStore() const;
 
   const ClientOptions& options_;
   RevisionTracker& tracker_;
   CatalogStore& catalogs_;
-  std::string directory_;  // Set by Start.
-  Mutex update_mutex_;     // Serializes Update and ApplyStep.
+  MountStateStore& state_;
+  Mutex update_mutex_;  // Serializes Update and ApplyStep.
 
   mutable Mutex mutex_;  // Never held across I/O.
   uint64_t recorded_number_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -92,7 +86,6 @@ class TagFollower {
   std::optional<StatusOr<TagState>> tag_state_ ABSL_GUARDED_BY(mutex_);
   ManifestPtr updated_manifest_ ABSL_GUARDED_BY(mutex_);
   uint64_t updated_export_number_ ABSL_GUARDED_BY(mutex_) = 0;
-  RecordWriter record_writer_;
 };
 
 }  // namespace zenith

@@ -1,0 +1,200 @@
+#include "worker/revision/mount_state_store.h"
+
+#include <algorithm>
+
+#include "worker/privilege/broker_client.h"
+#include "worker/revision/record_directory.h"
+#include "worker/revision/revision_floor.h"
+#include "worker/revision/shared_trust_record.h"
+
+namespace zenith {
+
+MountStateStore::MountStateStore(const ClientOptions& options, std::function<void()> sync_objects,
+                                 ErrorLog& errors)
+    : options_(options),
+      sync_objects_(std::move(sync_objects)),
+      errors_(errors),
+      file_system_(MakeCacheFileSystem(options.cache_directory)),
+      directory_(
+          SelectRecordDirectory(*file_system_, options.cache_directory, options.trusted_root)) {}
+
+TrustStore MountStateStore::OpenTrustStore(std::string directory) const {
+  return {*file_system_, std::move(directory), options_.trusted_root};
+}
+
+std::string MountStateStore::GetTagDirectory(std::string_view name) const {
+  return fmt::format("{}/tags/{}", directory_, ComputeHash(name));
+}
+
+// A tag name has no slash, so this differs from every directory of OpenTagRecord.
+std::string MountStateStore::GetFollowedDirectory(const Manifest& manifest) const {
+  return GetTagDirectory(manifest.repository_name + "/" + options_.tag);
+}
+
+TrustStore MountStateStore::OpenTagRecord(std::string_view name) const {
+  return OpenTrustStore(GetTagDirectory(name));
+}
+
+Status MountStateStore::SaveRecord(RecordWriter& writer, const RecordWriter::Write& write_cache,
+                                   uint64_t floor_number, const VerifiedManifest& manifest,
+                                   bool is_cache_optional) {
+  const RecordWriter::Write write_floor = [&] {
+    return options_.floor != nullptr && floor_number != 0
+               ? options_.floor->RecordRevision(floor_number, manifest)
+               : OkStatus();
+  };
+  // After a rotation, a later mount may trust the new root key, which has another floor.
+  const bool is_floor_sufficient = is_cache_optional && options_.floor != nullptr &&
+                                   manifest.key_list.root_key == options_.trusted_root;
+  ZENITH_RETURN_IF_ERROR(
+      writer.WriteRecord(write_cache, is_floor_sufficient ? write_floor : nullptr));
+  write_floor().IgnoreError();
+  return OkStatus();
+}
+
+RecordWriter::Write MountStateStore::MakeManifestWrite(const VerifiedManifest& manifest,
+                                                       bool has_cached_objects) {
+  return [this, manifest, has_cached_objects] {
+    // After a power loss, the record must still lead to what was cached.
+    if (has_cached_objects && options_.tag.empty()) sync_objects_();
+    ZENITH_RETURN_IF_ERROR(OpenTrustStore(GetTrustDirectory()).Save(manifest));
+    if (has_cached_objects || directory_ == options_.cache_directory) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(GetParentPath(directory_)));
+    return file_system_->SyncDirectory(options_.cache_directory);
+  };
+}
+
+StatusOr<std::optional<VerifiedManifest>> MountStateStore::LoadManifest() {
+  StatusOr<std::optional<VerifiedManifest>> stored = OpenTrustStore(GetTrustDirectory()).Load();
+  if (options_.shared_record == nullptr || !options_.start_from_record) return stored;
+  std::optional<VerifiedManifest> shared = options_.shared_record->Load(options_.trusted_root);
+  if (!IsNewerRecord(shared, stored.value_or(std::nullopt))) return stored;
+  if (!stored.ok()) errors_.AddError(fmt::format("the cache is unreadable: {}", stored.status()));
+  manifest_writer_.StartWrite(MakeManifestWrite(*shared, /*has_cached_objects=*/true));
+  return shared;
+}
+
+Status MountStateStore::SaveManifest(const VerifiedManifest& manifest,
+                                     const VerifiedManifest* current) {
+  // With a tag, the floor has the followed number.
+  const uint64_t floor_number = options_.tag.empty() ? manifest.manifest.revision : 0;
+  // Only the cache's record keeps a revoked or retired key from being trusted again.
+  const bool is_cache_optional =
+      current != nullptr && current->manifest.key_list == manifest.manifest.key_list;
+  return SaveRecord(manifest_writer_, MakeManifestWrite(manifest, current != nullptr), floor_number,
+                    manifest, is_cache_optional);
+}
+
+Status MountStateStore::RestoreManifest(const VerifiedManifest& adopted) {
+  ZENITH_ASSIGN_OR_RETURN(const auto record, OpenTrustStore(GetTrustDirectory()).Load());
+  return record ? OkStatus() : MakeManifestWrite(adopted, /*has_cached_objects=*/true)();
+}
+
+void MountStateStore::RecordAdoption(const VerifiedManifest& adopted) {
+  const MutexLock lock(mutex_);
+  if (options_.shared_record != nullptr) options_.shared_record->Save(adopted);
+  if (signers_ != nullptr)
+    signers_->AddManifest(adopted.manifest.signing_key, adopted.manifest.revision);
+}
+
+void MountStateStore::StartSignerHistory(const VerifiedManifest& adopted) {
+  const MutexLock lock(mutex_);
+  signers_ = options_.signers != nullptr ? options_.signers : &own_signers_;
+  // A daemon that keeps no history may have put a voided revision in the live tree. The adopted
+  // revision is then no successor of that.
+  const Manifest& manifest = adopted.manifest;
+  const uint64_t live_number = options_.live_revision_number;
+  if (live_number > signers_->GetHighestRevision() && live_number >= manifest.revision &&
+      (live_number != manifest.revision || options_.live_root != manifest.root) &&
+      std::ranges::any_of(adopted.key_list.revoked_signing_keys, [&](const auto& revoked) {
+        return live_number > revoked.last_valid_revision;
+      })) {
+    signers_->AddUnknownSigner(live_number);
+  }
+  signers_->AddManifest(manifest.signing_key, manifest.revision);
+}
+
+std::optional<uint64_t> MountStateStore::FindVoidedRevision(const KeyList& key_list) const {
+  const MutexLock lock(mutex_);
+  return signers_->FindVoidedRevision(key_list);
+}
+
+StatusOr<FollowedRecord> MountStateStore::LoadFollowed(const VerifiedManifest& adopted) {
+  const std::string directory = GetFollowedDirectory(adopted.manifest);
+  ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, OpenTrustStore(directory).Load());
+  // A running mount keeps a voided record, so that it still reports the revocation.
+  if (!record || (!options_.start_from_record &&
+                  CompareManifests(adopted, *record) == ManifestOrder::kVoidsCurrent)) {
+    ZENITH_RETURN_IF_ERROR(RemoveNumbersBelow(directory, UINT64_MAX));
+    return FollowedRecord();
+  }
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t number, LoadFollowedNumber(adopted.manifest));
+  if (number == 0) return FollowedRecord();
+  return FollowedRecord{number, std::make_shared<const VerifiedManifest>(*std::move(record))};
+}
+
+Status MountStateStore::SaveFollowed(const FollowedRecord& record, bool has_cached_objects) {
+  return SaveRecord(
+      followed_writer_,
+      std::bind_front(&MountStateStore::WriteFollowed, this, record, has_cached_objects),
+      record.number, *record.manifest, /*is_cache_optional=*/true);
+}
+
+Status MountStateStore::WriteFollowed(const FollowedRecord& record, bool has_cached_objects) const {
+  const std::string directory = GetFollowedDirectory(record.manifest->manifest);
+  if (has_cached_objects) sync_objects_();
+  ZENITH_RETURN_IF_ERROR(OpenTrustStore(directory).Save(*record.manifest));
+  const std::string path = fmt::format("{}/{}", directory, record.number);
+  ZENITH_RETURN_IF_ERROR(file_system_->OpenFile(path, OpenMode::kReadWrite).status());
+  ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directory));
+  ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directory_));
+  RemoveNumbersBelow(directory, record.number).IgnoreError();
+  return OkStatus();
+}
+
+StatusOr<uint64_t> MountStateStore::LoadFollowedNumber(const Manifest& adopted) const {
+  ZENITH_ASSIGN_OR_RETURN(const auto numbers, ListNumbers(GetFollowedDirectory(adopted)));
+  return numbers.empty() ? 0 : std::ranges::max(numbers);
+}
+
+StatusOr<std::vector<uint64_t>> MountStateStore::ListNumbers(const std::string& directory) const {
+  const auto names = file_system_->ListDirectory(directory);
+  if (!names.ok() && !absl::IsNotFound(names.status())) return names.status();
+  std::vector<uint64_t> numbers;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (const std::optional<uint64_t> number = ParseUint64(name)) numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+Status MountStateStore::RemoveNumbersBelow(const std::string& directory,
+                                           uint64_t end_number) const {
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(directory));
+  for (const uint64_t number : numbers) {
+    if (number < end_number)
+      ZENITH_RETURN_IF_ERROR(file_system_->RemoveFile(fmt::format("{}/{}", directory, number)));
+  }
+  return OkStatus();
+}
+
+StatusOr<uint64_t> MountStateStore::LoadHighestNumber(const VerifiedManifest& adopted) const {
+  uint64_t number = 0;
+  if (options_.tag.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(const auto record, OpenTrustStore(GetTrustDirectory()).Load());
+    if (record) number = record->manifest.revision;
+  } else {
+    ZENITH_ASSIGN_OR_RETURN(number, LoadFollowedNumber(adopted.manifest));
+  }
+  if (options_.floor == nullptr) return number;
+  return std::max(number, options_.floor->LoadNumber(adopted.key_list));
+}
+
+Status MountStateStore::ApplyFloor(uint64_t number, const VerifiedManifest& adopted,
+                                   bool is_voided) {
+  if (options_.floor == nullptr) return OkStatus();
+  // The cache's record may be from a version without a floor.
+  if (!is_voided) options_.floor->RecordRevision(number, adopted).IgnoreError();
+  return options_.start_from_record ? OkStatus() : options_.floor->CheckRevision(number, adopted);
+}
+
+}  // namespace zenith

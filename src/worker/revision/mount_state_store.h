@@ -1,0 +1,101 @@
+// All that a mount records of its revisions, and the rules that reconcile the copies.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "worker/client_options.h"
+#include "worker/content/error_log.h"
+#include "worker/revision/record_writer.h"
+#include "worker/revision/signer_history.h"
+#include "worker/revision/trust_store.h"
+
+namespace zenith {
+
+// The revision that a mount with --tag follows, and the manifest whose index names it.
+struct FollowedRecord {
+  uint64_t number = 0;
+  std::shared_ptr<const VerifiedManifest> manifest;
+};
+
+// | Copy                              | Holds                            | Survives            |
+// | The cache's TrustStore            | the adopted manifest             | a power loss        |
+// | The cache's directory for the tag | the FollowedRecord               | a power loss        |
+// | RevisionFloor                     | the number of the shown revision | a loss of the cache |
+// | SharedTrustRecord, SignerHistory  | the adopted manifest, signers    | a daemon's crash    |
+//
+// A save succeeds once the cache has the record. If the cache disk fails, the floor suffices,
+// unless the key list changes. Thread-safe, but calls of each Save method must not overlap. Methods
+// block, unless they say otherwise.
+class MountStateStore {
+ public:
+  // `sync_objects` makes the cached objects durable.
+  MountStateStore(const ClientOptions& options, std::function<void()> sync_objects,
+                  ErrorLog& errors);
+
+  // Returns the cache's record or, for a restarted daemon, its predecessor's if that is newer.
+  StatusOr<std::optional<VerifiedManifest>> LoadManifest();
+  // `current` is the adopted manifest, or null.
+  Status SaveManifest(const VerifiedManifest& manifest, const VerifiedManifest* current);
+  // Writes `adopted` if the cache has lost its record.
+  Status RestoreManifest(const VerifiedManifest& adopted);
+  // Call before anything from `adopted` is used. Never blocks.
+  void RecordAdoption(const VerifiedManifest& adopted);
+  // Call once, with the first revision that the daemon serves. Never blocks.
+  void StartSignerHistory(const VerifiedManifest& adopted);
+  // Returns a revision that the mount has adopted since its start, and that `key_list` voids. Never
+  // blocks.
+  std::optional<uint64_t> FindVoidedRevision(const KeyList& key_list) const;
+
+  // Returns number 0 if there is no record. A new mount discards one that `adopted` voids.
+  StatusOr<FollowedRecord> LoadFollowed(const VerifiedManifest& adopted);
+  // `has_cached_objects` is false for the first revision.
+  Status SaveFollowed(const FollowedRecord& record, bool has_cached_objects);
+  // Like SaveFollowed, but only to the cache.
+  Status WriteFollowed(const FollowedRecord& record, bool has_cached_objects) const;
+  StatusOr<uint64_t> LoadFollowedNumber(const Manifest& adopted) const;
+
+  // Returns the highest number that a mount with this cache directory and tag has recorded.
+  StatusOr<uint64_t> LoadHighestNumber(const VerifiedManifest& adopted) const;
+  // Raises the floor to the first revision `number` unless that `is_voided`. Fails if a new mount
+  // would go back.
+  Status ApplyFloor(uint64_t number, const VerifiedManifest& adopted, bool is_voided);
+
+  // These return an error while the cache lacks the last saved record. They never block.
+  Status CheckManifestRecord() const { return manifest_writer_.CheckCacheRecord(); }
+  Status CheckFollowedRecord() const { return followed_writer_.CheckCacheRecord(); }
+
+  // Returns the record of the manifest under which the tag `name` has last resolved.
+  TrustStore OpenTagRecord(std::string_view name) const;
+  // For the records that are only hints: RevisionLog and PublishedReplicaStore.
+  FileSystem& file_system() const { return *file_system_; }
+  std::string GetTrustDirectory() const { return directory_ + "/trust"; }
+
+ private:
+  TrustStore OpenTrustStore(std::string directory) const;
+  std::string GetTagDirectory(std::string_view name) const;
+  std::string GetFollowedDirectory(const Manifest& manifest) const;
+  RecordWriter::Write MakeManifestWrite(const VerifiedManifest& manifest, bool has_cached_objects);
+  // Writes with `write_cache`, and raises the floor to `floor_number` unless that is 0.
+  Status SaveRecord(RecordWriter& writer, const RecordWriter::Write& write_cache,
+                    uint64_t floor_number, const VerifiedManifest& manifest,
+                    bool is_cache_optional);
+  // The followed number is the name of an empty file in `directory`.
+  StatusOr<std::vector<uint64_t>> ListNumbers(const std::string& directory) const;
+  Status RemoveNumbersBelow(const std::string& directory, uint64_t end_number) const;
+
+  const ClientOptions& options_;
+  const std::function<void()> sync_objects_;
+  ErrorLog& errors_;
+  const std::unique_ptr<FileSystem> file_system_;
+  const std::string directory_;  // See SelectRecordDirectory.
+
+  mutable Mutex mutex_;             // Never held across I/O.
+  SignerHistory own_signers_ = {};  // Used without ClientOptions::signers.
+  SignerHistory* signers_ ABSL_GUARDED_BY(mutex_) = nullptr;  // Set by StartSignerHistory.
+  RecordWriter manifest_writer_;
+  RecordWriter followed_writer_;
+};
+
+}  // namespace zenith
