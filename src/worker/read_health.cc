@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kMaxFailureCount = 8;
 constexpr std::chrono::seconds kMaxReportDelay{5};  // From a failed fetch to its I/O error.
-constexpr std::chrono::seconds kRetryInterval{2};
+// Far below the time for which `zenith probe` waits, which must also cover the fetch.
+constexpr std::chrono::milliseconds kRetryInterval{250};
 constexpr std::chrono::seconds kLongWaitLifetime{1};
 constexpr std::chrono::seconds kMaxTimeWithoutProgress{20};
 constexpr std::chrono::minutes kFailureLifetime{5};

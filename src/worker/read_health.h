@@ -22,7 +22,7 @@ class ReadHealth {
   // Call regularly while a request has waited for long. That is an error if no fetch progresses.
   void RecordLongWait();
 
-  // The error names no path. While there is one, this starts a fetch every few seconds; stop
+  // The error names no path. While there is one, this starts one fetch at a time; stop
   // `fetcher` before destroying this object. Never blocks.
   Status CheckReads(Fetcher& fetcher);
 
