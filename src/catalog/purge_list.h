@@ -18,6 +18,8 @@ namespace zenith {
 struct Relocation {
   BlockRef old_block;
   Extent extent;
+
+  bool operator==(const Relocation&) const = default;
 };
 
 // By the hash of the purged pack. A pack that no retained file uses has no relocations.

@@ -10,6 +10,12 @@
 #include "origin/revision_builder.h"
 
 namespace zenith {
+namespace {
+
+// Each round of a purge covers the commits of the previous one's duration, which thus shrinks.
+constexpr int kPurgeRoundCount = 3;
+
+}  // namespace
 
 Committer::Committer(Repository& repository, SigningKeys& signing_keys,
                      std::shared_future<Replication*> replication,
@@ -47,25 +53,25 @@ Status Committer::CommitEmptyRevision() {
 }
 
 StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeRequest& request,
-                                       const StoredCopies& copies,
-                                       const std::stop_token& stop_token) {
+                                       StoredCopies copies, const std::stop_token& stop_token) {
   const auto load_object = [&](const ObjectRef& object) {
     return stop_token.stop_requested() ? UnavailableError("the origin is stopping")
                                        : LoadObject(object);
   };
-  const auto build_purge = [&](const Manifest& manifest) {
-    return BuildPurge(load_object, repository_.objects(), manifest, request, copies);
-  };
   const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
-  if (request.dry_run) {
-    ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, build_purge(repository_.GetHead()->manifest));
-    return draft.report;
+  ObjectStore& objects = repository_.objects();
+  PurgeBuilder builder(load_object, objects, request, std::move(copies));
+  if (request.dry_run) return builder.Prepare(repository_.GetHead()->manifest, stop_token);
+  const uint64_t lost_object_count = objects.GetLostObjectCount();
+  for (int round = 0; round < kPurgeRoundCount; ++round) {
+    ZENITH_RETURN_IF_ERROR(builder.Prepare(repository_.GetHead()->manifest, stop_token).status());
+    ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
   }
   const MutexLock lock(mutex_);
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
   ZENITH_ASSIGN_OR_RETURN(const Principal principal, AuthenticateSigner(head->key_list, signer));
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
-  ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, build_purge(head->manifest));
+  ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, builder.Finish(head->manifest));
   // ReconcilePurgeList stops at complete catalogs, so none of those may reach a purged pack.
   ZENITH_RETURN_IF_ERROR(repository_.complete_set().RetainOnly(
       [&](const Reference& member) { return draft.unchanged_catalogs.contains(member.object); }));

@@ -47,9 +47,9 @@ class Committer {
   Status CommitEmptyRevision();
 
   // Commits one revision that takes the content out of all retained ones, unless it is in none and
-  // in no pack. `signer` is authorized. Other commits wait, except during a dry run.
+  // in no pack. `signer` is authorized. Other commits wait only for its last step.
   StatusOr<PurgeReport> Purge(const PublicKey& signer, const PurgeRequest& request,
-                              const StoredCopies& copies, const std::stop_token& stop_token);
+                              StoredCopies copies, const std::stop_token& stop_token);
 
   HeadAgeClock& head_age_clock() { return head_age_clock_; }
 

@@ -268,13 +268,16 @@ StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_
   ZENITH_ASSIGN_OR_RETURN(PurgeRequest request, DecodePurgeRequest(message));
   request.dry_run |= is_dry_session;
   StoredCopies copies;
-  ZENITH_ASSIGN_OR_RETURN(copies.packs, ScanPacks(storage_.objects, copies.searched_objects,
-                                                  request.fingerprints, stop_token));
+  // The longest step runs before Committer::Purge blocks sweeps.
+  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, storage_.objects.ListAllObjects());
+  ZENITH_ASSIGN_OR_RETURN(copies.packs,
+                          ScanPacks(storage_.objects, std::move(hashes), copies.searched_objects,
+                                    request.fingerprints, stop_token));
   for (const Hash& hash : request.content_hashes) {
     std::ranges::copy(storage_.index.FindExtents(hash), back_inserter(copies.extents));
   }
-  ZENITH_ASSIGN_OR_RETURN(PurgeReport report,
-                          dependencies_.committer.Purge(signer, request, copies, stop_token));
+  ZENITH_ASSIGN_OR_RETURN(PurgeReport report, dependencies_.committer.Purge(
+                                                  signer, request, std::move(copies), stop_token));
   const Manifest manifest = dependencies_.repository.GetHead()->manifest;
   report.origin_revision = manifest.revision;
   if (!request.dry_run) RebuildIndex(storage_, manifest.revision_index, stop_token);

@@ -14,7 +14,7 @@ namespace zenith {
 // Runs on the real file system, but can fail any operation and can discard whatever was not
 // synced. Use it on paths inside a TemporaryDirectory. Unsynced content is modelled as appends,
 // and new directories as durable at once. Thread-safe.
-class FaultyFileSystem final : public FileSystem {
+class FaultyFileSystem : public FileSystem {
  public:
   // Called before each operation ("open", "read", "write", "sync", "stat", "list", "mkdir",
   // "rename", "remove"), one call at a time. An error that it returns is the operation's result.

@@ -95,10 +95,9 @@ bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprint
   return ContainsWindow(bytes, fingerprints);
 }
 
-StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, Inventory& inventory,
-                                           const Fingerprints& fingerprints,
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, std::vector<Hash> hashes,
+                                           Inventory& inventory, const Fingerprints& fingerprints,
                                            const std::stop_token& stop_token) {
-  ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, objects.ListAllObjects());
   std::erase_if(hashes,
                 [&](const Hash& hash) { return !inventory.insert(GetHashPrefix(hash)).second; });
   Mutex mutex;

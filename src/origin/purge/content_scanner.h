@@ -50,10 +50,10 @@ bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints,
 // Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.
 bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints);
 
-// Reads the objects that `inventory` lacks, reachable or not, and returns the packs with a window.
+// Reads those of `hashes` that `inventory` lacks, and returns the packs with a window.
 // Adds those objects to `inventory`, except corrupt ones, whose intact copies have other bytes.
-StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, Inventory& inventory,
-                                           const Fingerprints& fingerprints,
+StatusOr<std::vector<ObjectRef>> ScanPacks(ObjectStore& objects, std::vector<Hash> hashes,
+                                           Inventory& inventory, const Fingerprints& fingerprints,
                                            const std::stop_token& stop_token);
 
 }  // namespace zenith

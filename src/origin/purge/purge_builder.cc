@@ -2,120 +2,12 @@
 
 #include <algorithm>
 
-#include "base/mutex.h"
 #include "format/catalog_codec.h"
-#include "origin/file_verifier.h"
-#include "origin/purge/pack_rewriter.h"
 #include "origin/purge/purge_list_restorer.h"
-#include "origin/purge/tree_rewriter.h"
 #include "replica/object_walker.h"
 
 namespace zenith {
 namespace {
-
-constexpr int kWalkThreadCount = 8;
-
-struct PackRanges {
-  BlockRanges purged;
-  BlockRanges used;  // By the files that stay.
-  BlockUsers users;  // Likewise, but only their extents that can hold a scan window.
-};
-
-// Calls `visit` for each stored extent of the files that `is_selected` accepts, in all retained
-// revisions. The calls of `visit` do not overlap.
-Status VisitExtents(
-    const TreeReader& reader, const Manifest& manifest,
-    const std::function<bool(const Entry&)>& is_selected,
-    const std::function<void(const Entry&, const Extent&, const ObjectRef& pack)>& visit) {
-  Mutex mutex;
-  const auto visit_extents = [&](const Entry& file, std::span<const Extent> extents) {
-    const MutexLock lock(mutex);
-    for (const Extent& extent : extents) {
-      if (extent.block) visit(file, extent, extent.block->pack);
-    }
-  };
-  const auto visit_catalog = [&](const Reference& catalog) -> StatusOr<std::vector<Reference>> {
-    ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, reader.LoadCatalog(catalog.object));
-    for (const Entry* file : ListFiles(*listing)) {
-      if (!is_selected(*file)) continue;
-      visit_extents(*file, file->extents);
-      for (const ExtentPageRef& page : file->extent_pages) {
-        ZENITH_ASSIGN_OR_RETURN(const ExtentPagePtr extents, reader.LoadExtentPage(page));
-        visit_extents(*file, *extents);
-      }
-    }
-    return ListReferences(*listing);
-  };
-  return ObjectWalker(kWalkThreadCount)
-      .Walk(ListReferences(manifest), visit_catalog,
-            [](const Reference& next) { return next.kind != ObjectKind::kCatalog; });
-}
-
-// Adds the content hashes of the files that keep a part of the purged bytes to `sharing_hashes`.
-StatusOr<PurgedPacks> RewritePacks(const ObjectLoader& loader, const ObjectWriter& writer,
-                                   const TreeReader& reader, const Manifest& manifest,
-                                   const PurgeRequest& request, const StoredCopies& copies,
-                                   std::set<Hash>& sharing_hashes) {
-  std::map<ObjectRef, PackRanges> packs;
-  // A listed pack may not be deleted yet. No revision uses it, so it would lose its relocations.
-  for (const ObjectRef& pack : copies.packs) {
-    ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
-    if (!is_listed) packs.try_emplace(pack);
-  }
-  for (const Extent& extent : copies.extents) {
-    const ObjectRef pack = extent.block.value_or(BlockRef()).pack;
-    ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
-    if (!is_listed) AddRange(extent, packs[pack].purged);
-  }
-  const auto is_purged = [&](const Entry& file) {
-    return request.content_hashes.contains(file.content_hash);
-  };
-  ZENITH_RETURN_IF_ERROR(VisitExtents(
-      reader, manifest, is_purged, [&](const Entry&, const Extent& extent, const ObjectRef& pack) {
-        AddRange(extent, packs[pack].purged);
-      }));
-  const auto add_used_range = [&](const Entry& file, const Extent& extent, const ObjectRef& pack) {
-    // A corrupt file may have given a scanned pack another size.
-    const auto found = packs.lower_bound({pack.hash, 0});
-    if (found == packs.end() || found->first.hash != pack.hash) return;
-    AddRange(extent, packs[pack].used);
-    if (extent.block && extent.length >= kScanWindowBytes &&
-        !request.fingerprints.hashes().empty()) {
-      packs[pack].users[*extent.block].emplace(extent.block_offset, extent.length,
-                                               file.content_hash);
-    }
-    if (OverlapsRange(extent, packs[pack].purged) &&
-        sharing_hashes.size() < kMaxReportedPathCount) {
-      sharing_hashes.insert(file.content_hash);
-    }
-  };
-  ZENITH_RETURN_IF_ERROR(VisitExtents(reader, manifest, std::not_fn(is_purged), add_used_range));
-
-  PurgedPacks purged_packs;
-  for (const auto& [pack, ranges] : packs) {
-    if (ranges.used.empty()) purged_packs.try_emplace(pack.hash);
-  }
-  for (const auto& [pack, ranges] : packs) {
-    if (ranges.used.empty()) continue;
-    purged_packs.erase(pack.hash);
-    const StatusOr<std::string> bytes = loader(pack);
-    if (IsAbsentOrCorrupt(bytes.status())) {
-      return Status(bytes.status().code(),
-                    fmt::format("pack {} may hold the content, and is damaged: {}. Restore it with "
-                                "`zenith check --repair-from`, or remove and expire its files",
-                                pack.hash, bytes.status()));
-    }
-    ZENITH_RETURN_IF_ERROR(bytes.status());
-    // No catalog has the extents of a purged file whose revisions have expired.
-    ZENITH_ASSIGN_OR_RETURN(auto hashes,
-                            FindSharingUsers(*bytes, ranges.users, request.fingerprints));
-    if (sharing_hashes.size() < kMaxReportedPathCount) sharing_hashes.merge(hashes);
-    ZENITH_ASSIGN_OR_RETURN(auto relocations, RewritePack(*bytes, ranges.used, ranges.purged,
-                                                          request.fingerprints, writer));
-    if (relocations) purged_packs[pack.hash] = *std::move(relocations);
-  }
-  return purged_packs;
-}
 
 void AddReportedPaths(const std::set<std::string>& catalog_paths, std::set<std::string>& paths) {
   for (const std::string& path : catalog_paths) {
@@ -140,72 +32,58 @@ Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, Purge
 
 }  // namespace
 
-StatusOr<PurgeDraft> BuildPurge(const ObjectLoader& loader, ObjectStore& objects,
-                                const Manifest& head, const PurgeRequest& request,
-                                const StoredCopies& copies) {
-  const TreeReader reader(loader);
-  Inventory inventory = copies.searched_objects;
-  StoredCopies all_copies{.extents = copies.extents};
-  ZENITH_ASSIGN_OR_RETURN(all_copies.packs,
-                          ScanPacks(objects, inventory, request.fingerprints, {}));
-  std::ranges::copy(copies.packs, back_inserter(all_copies.packs));
-  // RewritePacks searches a used pack that is absent or corrupt here, once `loader` has repaired
-  // it, or else fails. That includes an irreparable pack, which a mirror or proxy may still store.
-  const auto add_unsearched_pack = [&](const Entry&, const Extent&, const ObjectRef& pack) {
-    if (inventory.insert(GetHashPrefix(pack.hash)).second) all_copies.packs.push_back(pack);
-  };
-  if (!request.fingerprints.hashes().empty()) {
-    ZENITH_RETURN_IF_ERROR(VisitExtents(
-        reader, head, [](const Entry&) { return true; }, add_unsearched_pack));
-  }
-  const ObjectWriter writer = [&](const ObjectRef& object, const std::string& bytes) {
-    inventory.insert(GetHashPrefix(object.hash));
-    return request.dry_run ? OkStatus() : objects.Put(object.hash, bytes);
-  };
-  Manifest manifest = head;
-  if (!request.dry_run) ZENITH_RETURN_IF_ERROR(RestorePurgeList(loader, writer, manifest));
-  PurgeDraft draft;
-  // A new pack may have the bytes of one that this or an earlier purge has listed.
-  std::vector<Hash> new_packs;
-  const ObjectWriter pack_writer = [&](const ObjectRef& pack, std::string bytes) {
-    new_packs.push_back(pack.hash);
-    return writer(pack, std::move(bytes));
-  };
-  std::set<Hash> sharing_hashes;
-  ZENITH_ASSIGN_OR_RETURN(PurgedPacks packs, RewritePacks(loader, pack_writer, reader, manifest,
-                                                          request, all_copies, sharing_hashes));
-  draft.report.pack_count = packs.size();
-  TreeRewriter rewriter(reader, writer, request.content_hashes, sharing_hashes, packs);
-  ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader, manifest.revision_index));
-  ZENITH_RETURN_IF_ERROR(ReportRevisions(index, rewriter, draft.report));
-  if (request.dry_run) return draft;
+PurgeBuilder::PurgeBuilder(ObjectLoader loader, ObjectStore& objects, const PurgeRequest& request,
+                           StoredCopies copies)
+    : loader_(std::move(loader)),
+      writer_(std::bind_front(&PackPurger::WriteObject, &packs_)),
+      request_(request),
+      reader_(loader_),
+      packs_(loader_, reader_, objects, request, std::move(copies)) {}
 
-  draft.manifest = manifest;
+StatusOr<PurgeReport> PurgeBuilder::Prepare(const Manifest& head,
+                                            const std::stop_token& stop_token) {
+  ZENITH_RETURN_IF_ERROR(packs_.ScanNewObjects(stop_token));
+  ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, RewriteRevisions(head));
+  return draft.report;
+}
+
+StatusOr<PurgeDraft> PurgeBuilder::RewriteRevisions(const Manifest& head) {
+  PurgeDraft draft{.manifest = head};
+  if (!request_.dry_run) ZENITH_RETURN_IF_ERROR(RestorePurgeList(loader_, writer_, draft.manifest));
+  ZENITH_ASSIGN_OR_RETURN(const bool are_trees_outdated, packs_.AddManifest(draft.manifest));
+  if (trees_ == nullptr || are_trees_outdated) {
+    trees_ = std::make_unique<TreeRewriter>(reader_, writer_, request_.content_hashes,
+                                            packs_.sharing_hashes());
+  }
+  const PurgedPacks purged_packs = packs_.ListPurgedPacks();
+  trees_->SetRelocations(purged_packs);
+  draft.report.pack_count = purged_packs.size();
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          RevisionIndex::Open(reader_, draft.manifest.revision_index));
+  ZENITH_RETURN_IF_ERROR(ReportRevisions(index, *trees_, draft.report));
+  if (request_.dry_run) return draft;
   for (ObjectRef* root : {&draft.manifest.root, &draft.manifest.revision_index}) {
-    ZENITH_ASSIGN_OR_RETURN(const auto result, rewriter.RewriteCatalog(*root));
+    ZENITH_ASSIGN_OR_RETURN(const auto result, trees_->RewriteCatalog(*root));
     if (!result.shard) return DataLossError("root catalog {} has no directory", root->hash);
     *root = result.shard->catalog;
   }
-  draft.unchanged_catalogs = rewriter.ListUnchangedCatalogs();
-  ZENITH_ASSIGN_OR_RETURN(index, RevisionIndex::Open(reader, draft.manifest.revision_index));
+  return draft;
+}
+
+StatusOr<PurgeDraft> PurgeBuilder::Finish(const Manifest& head) {
+  ZENITH_ASSIGN_OR_RETURN(PurgeDraft draft, RewriteRevisions(head));
+  draft.unchanged_catalogs = trees_->ListUnchangedCatalogs();
+  ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader_, draft.manifest.revision_index));
   ZENITH_RETURN_IF_ERROR(
-      index.RetainReplacedObjects(loader, writer, manifest.revision, rewriter.replaced_objects()));
-  ZENITH_ASSIGN_OR_RETURN(draft.manifest.revision_index, index.Write(writer));
-  std::ranges::sort(new_packs);
-  new_packs.erase(std::unique(new_packs.begin(), new_packs.end()), new_packs.end());
-  // Commits have waited since the last search, so no revision uses these.
-  ZENITH_ASSIGN_OR_RETURN(const auto uploaded_packs,
-                          ScanPacks(objects, inventory, request.fingerprints, {}));
-  for (const ObjectRef& pack : uploaded_packs) {
-    ZENITH_ASSIGN_OR_RETURN(const bool is_listed, IsPackPurged(reader, manifest, pack.hash));
-    if (!is_listed) packs.try_emplace(pack.hash);
-  }
-  draft.report.pack_count = packs.size();
+      index.RetainReplacedObjects(loader_, writer_, head.revision, trees_->replaced_objects()));
+  ZENITH_ASSIGN_OR_RETURN(draft.manifest.revision_index, index.Write(writer_));
   ZENITH_RETURN_IF_ERROR(
-      RecordPurgedContent(reader, writer, request.content_hashes, draft.manifest));
-  std::vector<HashPrefix> prefixes(inventory.begin(), inventory.end());
+      RecordPurgedContent(reader_, writer_, request_.content_hashes, draft.manifest));
+  std::vector<HashPrefix> prefixes(packs_.inventory().begin(), packs_.inventory().end());
   std::ranges::sort(prefixes);
-  ZENITH_RETURN_IF_ERROR(EditPurgeList(reader, writer, packs, new_packs, prefixes, draft.manifest));
+  // A new pack may have the bytes of one that this or an earlier purge has listed.
+  ZENITH_RETURN_IF_ERROR(EditPurgeList(reader_, writer_, packs_.ListPurgedPacks(),
+                                       packs_.ListNewPacks(), prefixes, draft.manifest));
   return draft;
 }
 

@@ -288,7 +288,7 @@ TEST(TreeRewriterTest, RewritesATreeOfAnyDepth) {
     entry.listing = Listing::FromShards({MakeShard(catalog, *listing)});
   }
   const std::set<Hash> content_hashes = {ComputeHash("secret")};
-  TreeRewriter rewriter(reader, writer, content_hashes, content_hashes, {});
+  TreeRewriter rewriter(reader, writer, content_hashes, content_hashes);
   ASSERT_OK_AND_ASSIGN(const auto result, rewriter.RewriteCatalog(catalog));
   EXPECT_EQ(result.shard.value().catalog, catalog);
 }

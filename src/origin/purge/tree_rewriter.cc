@@ -8,11 +8,14 @@ namespace zenith {
 
 TreeRewriter::TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
                            const std::set<Hash>& content_hashes,
-                           const std::set<Hash>& sharing_hashes, const PurgedPacks& packs)
+                           const std::set<Hash>& sharing_hashes)
     : reader_(reader),
       writer_(writer),
       content_hashes_(content_hashes),
-      sharing_hashes_(sharing_hashes) {
+      sharing_hashes_(sharing_hashes) {}
+
+void TreeRewriter::SetRelocations(const PurgedPacks& packs) {
+  new_blocks_.clear();
   for (const auto& [pack, relocations] : packs) {
     for (const auto& [old_block, extent] : relocations) {
       new_blocks_[old_block] = extent.block.value_or(old_block);

@@ -21,8 +21,10 @@ class TreeRewriter {
   };
 
   TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
-               const std::set<Hash>& content_hashes, const std::set<Hash>& sharing_hashes,
-               const PurgedPacks& packs);
+               const std::set<Hash>& content_hashes, const std::set<Hash>& sharing_hashes);
+
+  // Must not change the relocations of a block that a rewritten catalog uses.
+  void SetRelocations(const PurgedPacks& packs);
 
   StatusOr<Result> RewriteCatalog(const ObjectRef& root);
 

@@ -1,0 +1,147 @@
+// Commits that land while a purge is being prepared.
+#include "origin/purge/purge_builder.h"
+
+#include <atomic>
+#include <filesystem>
+#include <random>
+
+#include "origin/testing/test_origin.h"
+
+namespace zenith {
+namespace {
+
+using Files = std::map<std::string, std::string>;
+
+// Unlike a fault hook, `on_open` runs without a lock.
+struct ObservedFileSystem : FaultyFileSystem {
+  StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode,
+                                           mode_t permissions) override {
+    on_open(path);
+    return FaultyFileSystem::OpenFile(path, mode, permissions);
+  }
+
+  std::function<void(const std::string&)> on_open;
+};
+
+class PurgeBuilderTest : public OriginTest {
+ protected:
+  void SetUp() override {
+    OriginTest::SetUp();
+    const std::string staging_directory = directory_.path() + "/purge-staging";
+    std::filesystem::create_directory(staging_directory);
+    objects_ =
+        ObjectStore::Open(&GetRealFileSystem(), options_.directory + "/objects", staging_directory)
+            .value();
+  }
+
+  // Uploads one pack with `blocks`, and publishes a file for each of `used_indexes`.
+  Status PublishBlocks(const std::string& name, const std::vector<std::string>& blocks,
+                       const std::set<size_t>& used_indexes) {
+    TestUpload upload;
+    const Entry all_blocks = upload.AddFile("", blocks);
+    std::vector<Entry> files;
+    for (const size_t index : used_indexes) {
+      Entry& file = files.emplace_back(all_blocks);
+      file.name = std::to_string(index);
+      file.extents = {all_blocks.extents[index]};
+      file.size = blocks[index].size();
+      file.content_hash = ComputeHash(blocks[index]);
+    }
+    // These put the directory into a catalog of its own, which later revisions share.
+    for (int index = 0; index < 5000; ++index)
+      files.push_back(MakeSymlinkEntry(fmt::format("link{:04}", index), name));
+    const ObjectRef root = upload.AddDirectory(std::move(files));
+    return Begin()->Commit({Operation::MakePut({name}, root)}, upload.objects()).status();
+  }
+
+  std::unique_ptr<PurgeBuilder> MakeBuilder(const PurgeRequest& request) {
+    const auto load_object = [this](const ObjectRef& object) {
+      const MutexLock lock(mutex_);
+      loaded_hashes_.insert(object.hash);
+      return objects_->Get(object);
+    };
+    return std::make_unique<PurgeBuilder>(load_object, *objects_, request, StoredCopies());
+  }
+
+  std::vector<Hash> ListPurgedPacksOf(const PurgeDraft& draft) {
+    const TreeReader reader(std::bind_front(&ObjectStore::Get, objects_.get()));
+    return ListPurgedPacks(reader, draft.manifest).value();
+  }
+
+  static PurgeRequest MakeRequest(bool has_fingerprints) {
+    PurgeRequest request{{ComputeHash("secret")}};
+    if (has_fingerprints) AddFingerprints("secret", request.fingerprints);
+    return request;
+  }
+
+  std::unique_ptr<ObjectStore> objects_;
+  Mutex mutex_;
+  std::set<Hash> loaded_hashes_;
+};
+
+class RandomPurgeBuilderTest : public PurgeBuilderTest, public testing::WithParamInterface<int> {};
+
+// Later commits use dead bytes of the earlier packs, the secret among them, and add packs with it.
+TEST_P(RandomPurgeBuilderTest, GivesTheResultOfAPurgeThatBeginsAfterTheCommits) {
+  std::mt19937 random(GetParam());
+  const PurgeRequest request = MakeRequest(/*has_fingerprints=*/GetParam() % 2 == 0);
+  const auto builder = MakeBuilder(request);
+  for (int step = 0; step < 6; ++step) {
+    const std::string suffix = std::to_string(random() % 3);
+    const std::set<size_t> used_indexes = {random() % 4, random() % 4};
+    ASSERT_OK(PublishBlocks(fmt::format("release{}", step),
+                            {"first" + suffix, "secret", "third" + suffix, "fourth"},
+                            used_indexes));
+    if (step < 5 && random() % 3 != 0) {
+      ASSERT_OK(builder->Prepare(ReadManifest(), {}));
+    }
+  }
+  const PurgeDraft draft = builder->Finish(ReadManifest()).value();
+  const PurgeDraft expected = MakeBuilder(request)->Finish(ReadManifest()).value();
+  EXPECT_EQ(draft.manifest.root, expected.manifest.root);
+  EXPECT_EQ(EncodePurgeReport(draft.report), EncodePurgeReport(expected.report));
+  EXPECT_EQ(ListPurgedPacksOf(draft), ListPurgedPacksOf(expected));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomPurgeBuilderTest, testing::Range(0, 12));
+
+TEST_F(PurgeBuilderTest, FinishReadsNoUnchangedCatalogAndNoPackAgain) {
+  ASSERT_OK(PublishBlocks("unrelated", {"other"}, {0}));
+  ASSERT_OK(PublishBlocks("leaked", {"kept", "secret"}, {0, 1}));
+  const PurgeRequest request = MakeRequest(/*has_fingerprints=*/true);
+  const auto builder = MakeBuilder(request);
+  ASSERT_OK(builder->Prepare(ReadManifest(), {}));
+  const std::set<Hash> earlier_hashes = std::exchange(loaded_hashes_, {});
+  ASSERT_TRUE(earlier_hashes.contains(ComputeHash("keptsecret")));
+  ASSERT_OK(PublishBlocks("leaked again", {"secret", "new"}, {0, 1}));
+  const PurgeDraft draft = builder->Finish(ReadManifest()).value();
+  EXPECT_EQ(draft.report.pack_count, 2);
+  EXPECT_FALSE(loaded_hashes_.contains(ComputeHash("keptsecret")));
+  for (const ObjectRef& catalog : draft.unchanged_catalogs)
+    EXPECT_FALSE(earlier_hashes.contains(catalog.hash) && loaded_hashes_.contains(catalog.hash));
+}
+
+TEST_F(PurgeBuilderTest, APublishIsCommittedWhileThePacksAreRewritten) {
+  const std::vector<std::string> blocks = {"kept", "secret", "dead"};
+  ASSERT_OK(PublishBlocks("a", blocks, {0, 1}));
+  // Without fingerprints, nothing but the rewrite reads the pack.
+  const std::string pack_path = GetObjectFilePath(ComputeHash("keptsecretdead"));
+  ObservedFileSystem file_system;
+  std::atomic<bool> is_purging = false;
+  file_system.on_open = [&](const std::string& path) {
+    if (path == pack_path && is_purging.exchange(false)) {
+      EXPECT_OK(PublishBlocks("b", blocks, {1, 2}));
+    }
+  };
+  server_.reset();
+  server_ = OriginServer::Start(file_system, options_).value();
+  const auto client = Begin();
+  is_purging = true;
+  const Status status = client->Purge(EncodePurgeRequest(MakeRequest(false))).status();
+  server_.reset();
+  ASSERT_OK(status);
+  EXPECT_EQ(ReadTree().value(), (Files{{"/a/0", "kept"}, {"/b/2", "dead"}}));
+}
+
+}  // namespace
+}  // namespace zenith
