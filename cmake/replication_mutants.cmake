@@ -57,6 +57,8 @@ zenith_add_mutant(Z4 *WithoutReplicas "dropped a confirmed publish"
   origin_recovery.cc "if (transition_.record().replica_urls.empty())" "if (false)")
 # journal/replication-state-machine.md describes these two.
 zenith_add_mutant(lost_acknowledgement *SurvivesTwoOrigins "two trees|confirmed publish"
-  origin_recovery.cc "!status.is_epoch_unverified ||" "true ||")
+  origin_recovery.cc "!state_.is_proposal_verified &&" "false &&")
 zenith_add_mutant(lost_proposal *SurvivesTwoOrigins "two trees|confirmed publish"
   origin_quorums.cc "|| HasLaterProposal(leader)" "")
+zenith_add_mutant(N4401 *SnapshotLacksTheSuccessor "confirmed publish"
+  origin_quorums.cc "if (!MayBeRolledBack(leader, replica))" "if (!IsUnverified(leader, replica))")

@@ -21,7 +21,9 @@ from harness.repositories import (
     find_largest_object,
     get_status,
     list_objects,
+    roll_back_disk,
     save_disk,
+    take_snapshot,
     wait_for_problem,
     wait_for_voters,
 )
@@ -204,6 +206,25 @@ def test_replaced_origin_confirms_nothing_through_an_emptied_replica(cluster, da
         assert not get_status(cluster.replicas[1])["voter"]
         assert cluster.replicas[1].get_revision() is None
     cluster.replicas[2].start()
+    publish(cluster, "third")
+    assert_converges(cluster, ["first", "second", "third"])
+
+
+def test_replaced_origin_confirms_nothing_through_a_snapshot(cluster):
+    def prepare_disk(replica):
+        take_snapshot(replica)
+        wait_for_voters([replica])
+
+    with replace_origin_unnoticed(cluster, 1, roll_back_disk, prepare_disk):
+        outdated, rolled_back, absent = cluster.replicas
+        assert "unverified_epoch" not in get_status(rolled_back)
+        wait_until(lambda: "old disk" in get_status(cluster.origin)["replicas"][1]["problem"])
+        revision = publish_unconfirmed(cluster, "lost")
+        for replica in (outdated, rolled_back):
+            replica.wait_for_revision(revision)
+        publish_unconfirmed(cluster, "lost")
+        assert not get_status(rolled_back)["voter"]
+    absent.start()
     publish(cluster, "third")
     assert_converges(cluster, ["first", "second", "third"])
 

@@ -254,6 +254,8 @@ def test_proxy_relays_only_to_exact_urls_under_a_trusted_root_key(cluster, repli
         # `outsider` itself answers 404, so the proxy has not relayed this request to it.
         assert not (cluster.origin.directory / "status").exists()
         assert get_proxy_status_code(proxy, f"{outsider.url}/status") == 200
+        # The mirrors ask for its status too, but always with a nonce.
+        assert "/status" not in outsider.request_targets
 
 
 def test_restarted_proxy_accepts_the_url_of_a_lost_change(cluster, replicas):

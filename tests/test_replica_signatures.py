@@ -47,7 +47,7 @@ def test_forged_status_confirms_nothing(cluster):
         relay.rewrite = claim_current_manifest
         wait_for_replica_problem(cluster.origin, UNSIGNED_PROBLEM)
         publish_unconfirmed(cluster, "first")
-        assert UNSIGNED_PROBLEM in cluster.origin.read_log()
+        wait_until(lambda: UNSIGNED_PROBLEM in cluster.origin.read_log())
 
 
 def test_signature_of_an_earlier_request_is_refused(cluster):

@@ -13,7 +13,7 @@ import pytest
 from harness import Cluster, wait_until
 from harness.fault_relay import FaultRelay
 from harness.replication import EXIT_UNCONFIRMED, pause, publish, start_group, start_relayed_group
-from harness.repositories import check_directory, list_root, wait_for_voters
+from harness.repositories import check_directory, get_status, list_root, wait_for_voters
 from harness.stored_copies import list_copies
 
 LARGE_BYTES = 3 << 20
@@ -45,6 +45,8 @@ def hold_large_objects(cluster, replicas):
         for replica in replicas:
             replica.arguments[replica.arguments.index("--upstream") + 1] = relay.url
             wait_for_voters([replica.restart()])
+            # It copies only from an upstream that has answered as the origin.
+            wait_until(lambda: get_status(replica)["upstreams"][0]["revision"] is not None)
         relay.rewrite = hold_response
         try:
             yield is_waiting, is_released

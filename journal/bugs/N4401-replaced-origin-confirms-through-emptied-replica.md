@@ -22,7 +22,11 @@ If every replica that stored the successor's epoch loses its disk, the old origi
 majority are unverified, none of them counts. The operator's restart of the origin declares that it has no successor. Such replicas still serve,
 so jobs keep starting.
 
-Open: a replica that is rolled back to a snapshot does not know that it is unverified.
+A replica that is rolled back to a snapshot does not know that it is unverified. So the rule now applies to every restarted replica, unless its record matches a
+witness in shared memory. Only an admitted replica writes the witness, or a second restart would conceal the first one's rollback.
+
+The same rollback can withdraw the acknowledgement of a proposal before the last one arrives, so that a majority never holds it at once. Recovery therefore reads
+the statuses again, and counts only the same processes. That replaces the rule that an unverified replica's acknowledgement needs those of all others.
 
 ## Failed attempts
 
@@ -34,14 +38,15 @@ The second version also exempted the replicas that answered when a running origi
 through an unverified majority, although no operator had restarted it. Only the first recovery of a process exempts replicas now
 (`test_recovery_from_a_lost_object_does_not_replace_the_restart_of_the_origin`).
 
-Applying the rule to every restart would cover a rollback, but would stop all confirmations whenever a replica restarts while
-another is down.
+Applying the rule to every restart, without the witness, stopped all confirmations whenever a replica's process restarted while another was down. Eighteen
+cluster tests relied on that, and all pass unchanged with the witness. A lease, during which replicas refuse a successor, would have covered short reboots too, but
+makes safety depend on clocks, which a paused virtual machine stops.
 
 ## Cost
 
-With one of three replicas down and another emptied, no publish is confirmed until the first returns, or the origin is restarted with
+With one of three replicas down and another emptied or rebooted, no publish is confirmed until the first returns, or the origin is restarted with
 `--force-recovery`. After a majority, or the only replica, have lost their disks, the origin needs a restart. So does a new repository whose
-replicas restart between the origin's recovery and their first admission. The model checker does not cover the rule.
+replicas restart between the origin's recovery and their first admission.
 
 ## Tests
 
@@ -52,3 +57,6 @@ tests/test_catch_up.py. Two tests had required such a confirmation while the thi
 `test_replaced_origin_confirms_nothing_after_most_replicas_have_lost_their_disks` and
 `test_emptied_majority_serves_but_confirms_only_after_a_restart_of_the_origin` cover the majority. The fault runs restart the origin when it
 asks for that after two replicas have lost their disks.
+
+`test_replaced_origin_confirms_nothing_through_a_snapshot` and `ModelCheckTest.IsSafeIfASnapshotLacksTheSuccessor` cover the rollback. The mutant `N4401` shows that the
+model checker finds the loss without the rule.

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "base/text.h"
 #include "http/url.h"
+#include "replica/epoch_witness.h"
 
 namespace zenith {
 namespace {
@@ -84,13 +85,19 @@ NodeRecord ReadNodeRecord(const Repository& repository) {
 }
 
 Status WriteNodeRecord(const Repository& repository, const NodeRecord& record) {
-  return WriteFileDurably(repository.file_system(), GetStatePath(repository, "epoch"),
-                          replication::EncodeNodeRecord(record));
+  ZENITH_RETURN_IF_ERROR(WriteFileDurably(repository.file_system(),
+                                          GetStatePath(repository, "epoch"),
+                                          replication::EncodeNodeRecord(record)));
+  UpdateEpochWitness(record);
+  return OkStatus();
 }
 
 NodeRecord MigrateNodeRecord(const Repository& repository) {
   const OldFiles files = ReadOldFiles(repository);
   NodeRecord record = ReadRecord(repository, files);
+  record.is_witnessed = HasEpochWitness(record);
+  // The process may report an epoch that its predecessor stored just before a crash.
+  UpdateEpochWitness(record);
   if (files.empty() || !WriteNodeRecord(repository, record).ok()) return record;
   FileSystem& file_system = repository.file_system();
   for (const auto& [name, text] : files) {

@@ -57,6 +57,9 @@ struct NodeRecord {
 
   // Of a replica or mirror.
 
+  // Not in the file, but in memory that outlasts the process: since an origin admitted the replica,
+  // its machine has kept running, and the file has lost no epoch. See replica/epoch_witness.h.
+  bool is_witnessed = false;
   std::string default_name;     // With which it first accepted an offer.
   ReplicaUrls discovered_urls;  // The confirming replicas, as other nodes know them from an epoch.
   bool has_reached_quorum = false;  // Of `discovered_urls`, so no firewall separates them.

@@ -30,6 +30,7 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   status.replica_names = value.value("replica_names", status.replica_names);
   status.is_stale = value.value("stale", false);
   status.is_epoch_unverified = value.value("unverified_epoch", status.is_stale);
+  status.is_epoch_witnessed = value.value("witnessed_epoch", false);
   if (!value.at("epoch").is_null()) status.epoch = DecodeEpoch(value.at("epoch"));
   if (status.epoch && (status.epoch->limit > kMaxEpochLimit ||
                        status.epoch->last_revision.value_or(0) > status.epoch->limit)) {
@@ -82,6 +83,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   if (!status.replica_names.empty()) value["replica_names"] = status.replica_names;
   if (status.is_stale) value["stale"] = true;
   if (status.is_epoch_unverified) value["unverified_epoch"] = true;
+  if (status.is_epoch_witnessed) value["witnessed_epoch"] = true;
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
   nlohmann::json& peers = value[GetPeersKey(status)];
   peers = nlohmann::json::array();

@@ -169,6 +169,7 @@ void RecordReplicaStatus(OriginState& state, Transition& transition, StatusRecei
   if (std::exchange(replica.instance, status.instance) != status.instance) {
     replica.admission_revision = transition.head()->manifest.revision;
     replica.first_later_request_id = state.core.next_request_id;
+    replica.is_successor_ruled_out = false;
   }
   if (status.epoch && status.epoch->id != leader.epoch.id && status.epoch->IsEstablished() &&
       status.epoch->limit > leader.epoch.replaceable_limit) {

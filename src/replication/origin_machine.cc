@@ -31,6 +31,7 @@ void Start(OriginState& state, Transition& transition) {
   NodeRecord& record = transition.record();
   state.readiness = UnavailableError("the origin is recovering");
   state.is_intact = IsIntact(config, record, transition.head());
+  record.is_witnessed = false;
   if (transition.head() == nullptr && record.role == Role::kOrigin) {
     record.role = record.epoch ? Role::kReplica : Role::kMirror;
   }
@@ -294,18 +295,17 @@ void AddStatus(const OriginState& state, NodeStatus& status) {
     const std::optional<NodeStatus>& last = replica.status;
     status.peers.push_back(
         {replica.url, last ? last->revision : std::nullopt, last ? last->error : replica.error});
-    if (state.phase != kLeading || !MayHaveLostLaterEpoch(leader, replica) ||
-        HasQuorumSince(leader, replica.first_later_request_id)) {
-      continue;
-    }
+    if (state.phase != kLeading || !MayHaveLostLaterEpoch(leader, replica)) continue;
     if (HasLaterProposal(leader)) {
       status.peers.back().error =
           "its directory may have lost the epoch of another origin that has started; unless that "
           "one has replaced this origin, restart this origin";
     } else if (is_replica_absent) {
       status.peers.back().error =
-          "its directory may have lost the epoch of another origin, so it confirms nothing until "
-          "all replicas answer; if one is gone for good, restart the origin with --force-recovery";
+          "it may have started on an old disk and lost the epoch of another origin, so it confirms "
+          "nothing "
+          "until all replicas answer; if one is gone for good, restart the origin with "
+          "--force-recovery";
     }
   }
   status.warning = state.phase == kLeading && HasUnverifiedMajority(leader)

@@ -8,9 +8,14 @@
 namespace zenith::replication {
 namespace {
 
-bool IsUnverified(const LeaderState& leader, const ReplicaView& replica) {
-  return replica.status && replica.status->is_epoch_unverified &&
+// Whether `replica` may have started on a snapshot, which nothing on its disk would show.
+bool MayBeRolledBack(const LeaderState& leader, const ReplicaView& replica) {
+  return replica.status && !HasKeptEpochs(*replica.status) && !replica.is_successor_ruled_out &&
          !leader.recovery_instances.contains(replica.instance);
+}
+
+bool IsUnverified(const LeaderState& leader, const ReplicaView& replica) {
+  return MayBeRolledBack(leader, replica) && replica.status->is_epoch_unverified;
 }
 
 // Whether ceil(R/2) replicas hold the epoch and satisfy `predicate`. Counts processes, so that two
@@ -46,7 +51,7 @@ bool HasLaterProposal(const LeaderState& leader) {
 }
 
 bool MayHaveLostLaterEpoch(const LeaderState& leader, const ReplicaView& replica) {
-  if (!IsUnverified(leader, replica)) return false;
+  if (!MayBeRolledBack(leader, replica)) return false;
   // A majority has stored such an epoch, so another replica reports it unless all have lost it.
   return HasUnverifiedMajority(leader) || HasLaterProposal(leader) ||
          std::ranges::any_of(leader.replicas, [&](const ReplicaView& other) {
@@ -73,6 +78,11 @@ bool HoldsNames(const NodeRecord& record, const NodeStatus& status) {
 void UpdateQuorums(OriginState& state, uint64_t head_revision) {
   LeaderState& leader = state.leader;
   NodeRecord& record = state.core.record;
+  for (ReplicaView& replica : leader.replicas) {
+    replica.is_successor_ruled_out |=
+        replica.status && (!MayHaveLostLaterEpoch(leader, replica) ||
+                           HasQuorumSince(leader, replica.first_later_request_id));
+  }
   const auto has_limit = [&](const ReplicaView& replica) {
     return replica.status->epoch->limit == leader.epoch.limit;
   };

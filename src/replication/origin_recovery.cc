@@ -50,6 +50,8 @@ class Recovery {
       case kProposingList:
       case kAnnouncingList:
         return HandleAcknowledgements();
+      case kVerifyingProposal:
+        return HandleVerification();
       default:
         return HandleTask();
     }
@@ -125,7 +127,7 @@ class Recovery {
   Status HandleRetryTime() {
     if (!transition_.HasReached(state_.start_time)) return OkStatus();
     state_.start_time = transition_.now();
-    state_.has_proposed = state_.is_head_current = false;
+    state_.has_proposed = state_.is_proposal_verified = state_.is_head_current = false;
     // An origin without replicas confirmed its revisions alone, which the first epoch would
     // conceal.
     if (transition_.record().replica_urls.empty()) RecordPossibleConfirmation(GetHeadRevision());
@@ -366,17 +368,53 @@ class Recovery {
     return StartOffer(kProposing, state_.lists.ListPrevious().front());
   }
 
+  bool HoldsProposal(const NodeResponse& response) const {
+    const Epoch stored = response.status.epoch.value_or(Epoch());
+    return stored.id == state_.epoch.id && stored.limit >= state_.epoch.limit;
+  }
+
   bool IsStoredOnMajority(size_t replica_count, std::span<const NodeResponse> responses) const {
-    size_t count = 0;
-    size_t verified_count = 0;
-    for (const auto& [url, status, other_urls] : responses) {
-      const Epoch stored = status.epoch.value_or(Epoch());
-      if (stored.id != state_.epoch.id || stored.limit < state_.epoch.limit) continue;
-      ++count;
-      // Its lost disk may have held the proposal of an origin that started at the same time.
-      if (!status.is_epoch_unverified || state_.is_head_current) ++verified_count;
+    const size_t count =
+        std::ranges::count_if(responses, std::bind_front(&Recovery::HoldsProposal, this));
+    return count >= GetMajority(replica_count);
+  }
+
+  // A replica that restarts on an old disk withdraws its acknowledgement, and may give one that it
+  // has already given to another origin. `responses` are later than those of `state_.query`.
+  bool VerifiesProposal(size_t replica_count, std::span<const NodeResponse> responses) const {
+    size_t holder_count = 0;
+    size_t voter_count = 0;
+    bool has_rival = false;
+    for (const NodeResponse& response : responses) {
+      const NodeStatus& status = response.status;
+      const bool has_acknowledged =
+          std::ranges::any_of(state_.query.responses, [&](const NodeResponse& earlier) {
+            return earlier.status.instance == status.instance && HoldsProposal(earlier);
+          });
+      has_rival |= status.epoch && status.epoch->id != state_.epoch.id &&
+                   !CanReplaceEpoch(*status.epoch, state_.epoch);
+      if (!has_acknowledged || !HoldsProposal(response)) continue;
+      ++holder_count;
+      if (status.is_voter) ++voter_count;
     }
-    return verified_count >= GetMajority(replica_count) || count >= replica_count;
+    const size_t majority = GetMajority(replica_count);
+    return voter_count >= majority ||
+           (holder_count >= majority && HasOverlap(replica_count, responses) && !has_rival);
+  }
+
+  Status HandleVerification() {
+    const auto is_verified = [&](std::span<const NodeResponse> responses) {
+      return HasQuorumInEach(ListAcceptors(kProposing), responses,
+                             std::bind_front(&Recovery::VerifiesProposal, this));
+    };
+    std::optional<StatusQueryResult> result = transition_.TakeQueryResult(is_verified);
+    if (!result) return OkStatus();
+    RejectImpostors(transition_.record(), *result);
+    state_.is_proposal_verified = is_verified(result->responses);
+    // An origin that is still running may have had a publish confirmed until the acknowledgements.
+    state_.has_proposed = true;
+    RejectForgedRevisions(origin_, transition_);
+    return StartAdoption();
   }
 
   Status CheckMajorities(RecoveryStep step) const {
@@ -394,12 +432,7 @@ class Recovery {
       return OkStatus();
     }
     const ReplicaUrls& urls = state_.lists.configured();
-    if (state_.step == kProposing) {
-      // An origin that is still running may have had a publish confirmed until this moment.
-      state_.has_proposed = true;
-      RejectForgedRevisions(origin_, transition_);
-      return StartAdoption();
-    }
+    if (state_.step == kProposing) return StartQuery(kVerifyingProposal);
     if (state_.step == kProposingList) {
       ZENITH_RETURN_IF_ERROR(CheckMajorities(kProposingList));
       state_.epoch.replaceable_limit = state_.epoch.limit;
@@ -415,6 +448,9 @@ class Recovery {
 
   Status EstablishEpoch() {
     ZENITH_RETURN_IF_ERROR(CheckMajorities(kProposing));
+    if (!state_.is_proposal_verified && !state_.is_forced) {
+      return UnavailableError("a replica has restarted or failed, or another origin is starting");
+    }
     state_.is_head_current = true;
     state_.epoch.replaceable_limit = state_.epoch.limit;
     if (state_.lists.HasChanged()) return StartQuery(kAwaitingNewCopies);

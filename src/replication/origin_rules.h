@@ -65,7 +65,7 @@ bool HasUnverifiedMajority(const LeaderState& leader);
 // Whether a replica holds the proposal of an origin that started after this one. Only a quorum
 // without it shows that it has failed.
 bool HasLaterProposal(const LeaderState& leader);
-// Whether the disk that `replica` has lost may have held the epoch of a successor of this origin.
+// Whether `replica` may have lost the epoch of a successor of this origin when it restarted.
 bool MayHaveLostLaterEpoch(const LeaderState& leader, const ReplicaView& replica);
 // Whether a confirmation quorum has held the epoch in response to `request_id` or later requests,
 // which proves that no other origin had taken over before.

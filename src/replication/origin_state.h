@@ -49,7 +49,9 @@ enum class RecoveryStep {
   kResettingHead,    // The commit of the replicas' manifest, which abandons the later ones.
   kAwaitingCopies,   // A majority that holds what the origin confirmed without replicas.
   kStoringProposal,  // The new epoch on the origin's own disk.
-  kProposing,        // That epoch on a majority. kStoringReview and kSyncing follow once more.
+  kProposing,        // That epoch on a majority.
+  // The same processes, which still hold it. kStoringReview and kSyncing follow once more.
+  kVerifyingProposal,
   // If the list of replicas changes.
   kAwaitingNewCopies,  // A majority of the new list that holds the head.
   kProposingList,      // The new list on a majority of each list.
@@ -75,9 +77,10 @@ struct RecoveryState {
 
   // Of the current attempt.
   RecoveryStep step = RecoveryStep::kWaiting;
-  MonotonicTime start_time;      // In kWaiting, that of the next attempt.
-  bool has_overlap = false;      // Of the responses in kQuerying.
-  bool has_proposed = false;     // `query` holds the responses to `proposal`.
+  MonotonicTime start_time;   // In kWaiting, that of the next attempt.
+  bool has_overlap = false;   // Of the responses in kQuerying.
+  bool has_proposed = false;  // `query` holds the responses to `proposal`.
+  bool is_proposal_verified = false;
   bool is_head_current = false;  // A majority has stored `proposal`.
   StatusQueryResult query;
   Status completeness;  // Of the head, before it was reset.
@@ -98,6 +101,8 @@ struct ReplicaView {
   // confirmed.
   uint64_t admission_revision = 0;
   uint64_t first_later_request_id = 0;  // Of the requests that began after its first response.
+  // Later responses have shown that it lost no successor's epoch before its start.
+  bool is_successor_ruled_out = false;
 
   uint64_t pending_request_id = 0;  // 0 if no request is outstanding.
   MonotonicTime pending_request_time;

@@ -23,6 +23,11 @@ struct StatusQueryResult {
   std::vector<std::string> errors;  // One per URL that gave no response.
 };
 
+// Whether a replica has lost no epoch since an origin ruled out a successor and admitted it.
+inline bool HasKeptEpochs(const NodeStatus& status) {
+  return status.is_voter || status.is_epoch_witnessed;
+}
+
 // Returns how many of `responses` have a record of `epoch`, whatever its limit.
 size_t CountEpochHolders(std::span<const NodeResponse> responses, const Epoch& epoch);
 

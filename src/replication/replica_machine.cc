@@ -18,6 +18,7 @@ void Start(ReplicaState& state, Transition& transition) {
     record.phase = std::min(record.phase, SyncPhase::kUnverified);
   }
   state.is_epoch_unverified = record.phase != SyncPhase::kVerified;
+  record.is_witnessed &= !state.is_epoch_unverified;
   // A copy of another replica's directory must not take its name.
   if (state.is_stale) record.default_name.clear();
   if (!record.default_name.empty()) state.config.default_name = record.default_name;
@@ -203,6 +204,7 @@ void AddStatus(const ReplicaState& state, NodeStatus& status) {
   status.error = status.is_serving ? "" : GetMessage(state.catch_up_error);
   status.is_stale = state.is_stale;
   status.is_epoch_unverified = state.is_epoch_unverified;
+  status.is_epoch_witnessed = stored.is_witnessed && !state.is_epoch_unverified;
   status.epoch = stored.epoch;
   if (stored.epoch) status.epoch_key_list = stored.key_list;
   if (!status.repository) status.repository = stored.repository;

@@ -29,7 +29,10 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer) {
   record.replica_names = offer.replica_names;
   record.default_name = state.config.default_name;
   // In the same write, so that a voter that crashes does not return unverified.
-  if (offer.admitted_instance == state.config.instance) record.phase = SyncPhase::kVerified;
+  if (offer.admitted_instance == state.config.instance) {
+    record.phase = SyncPhase::kVerified;
+    record.is_witnessed = true;
+  }
   return true;
 }
 

@@ -107,6 +107,19 @@ TEST(ModelCheckTest, IsSafeWhileTwoOriginsRun) {
       RunAllExecutions(scenario, {.prefix = {{kToggleIsolation}, {kRestart, 1}}, .move_count = 5}));
 }
 
+// The first origin and the first replica have missed the second origin's start.
+TEST(ModelCheckTest, IsSafeIfASnapshotLacksTheSuccessor) {
+  const Scenario scenario{.moves = {kPublish, kRestartRolledBack, kToggleIsolation},
+                          .origin_count = 2};
+  ExpectSafe(RunAllExecutions(scenario, {.prefix = {{kToggleIsolation},
+                                                    {kToggleIsolation, 2},
+                                                    {kRestart, 1},
+                                                    {kPublish, 1},
+                                                    {kToggleIsolation, 1},
+                                                    {kToggleIsolation, 4}},
+                                         .move_count = 4}));
+}
+
 // The first replica has an unconfirmed rotation, and the others are cut off.
 TEST(ModelCheckTest, IsSafeIfARotationIsLost) {
   const Scenario scenario{.moves = {kPublish, kRestart, kRestartEmpty, kToggleIsolation}};

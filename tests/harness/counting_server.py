@@ -11,6 +11,7 @@ import urllib.parse
 class CountingServer(contextlib.AbstractContextManager):
     def __init__(self, directory, manifest_max_age=2):
         self.request_counts = collections.Counter()
+        self.request_targets = set()  # The paths with their queries.
         self.object_delay_seconds = 0
         self.closes_object_requests = False  # Without a response, after the delay.
         self.paths_to_corrupt_once = set()
@@ -24,6 +25,7 @@ class CountingServer(contextlib.AbstractContextManager):
                 path = urllib.parse.urlsplit(self.path).path
                 with lock:
                     server.request_counts[path] += 1
+                    server.request_targets.add(self.path)
                 if not (directory / path[1:]).is_file():
                     return self.send_error(404)
                 body = (directory / path[1:]).read_bytes()

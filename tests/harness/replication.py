@@ -67,15 +67,19 @@ def pause(*servers):
 
 
 @contextlib.contextmanager
-def replace_origin_unnoticed(cluster, lost_disk_count, damage_disk=destroy_disk):
+def replace_origin_unnoticed(cluster, lost_disk_count, damage_disk=destroy_disk,
+                             prepare_disk=lambda replica: None):
     """Publishes "first", and then "second" through a successor that the first replica never sees.
 
     Within the context, the replaced origin runs with that replica and `lost_disk_count` others,
-    to which `damage_disk` was applied. Afterwards the successor runs instead.
+    to which `prepare_disk` was applied before the successor's start and `damage_disk` after it.
+    Afterwards the successor runs instead.
     """
     outdated, *voters = start_group(cluster)
     outdated.wait_for_revision(publish(cluster, "first"))
     old_origin, new_origin = cluster.origin, create_origin(cluster, cluster.replicas, "new-origin")
+    for replica in voters[:lost_disk_count]:
+        prepare_disk(replica)
     for replica in cluster.replicas:
         replica.arguments += ["--upstream", new_origin.url]
         wait_for_voters([replica.restart()])

@@ -81,6 +81,20 @@ def save_disk(server, name="backup"):
     return restore_disk
 
 
+def take_snapshot(server):
+    """Restarts the server on a copy of its directory, and keeps the original for roll_back_disk."""
+    server.stop()
+    snapshot = server.directory.rename(server.directory.with_suffix(".snapshot"))
+    shutil.copytree(snapshot, server.directory)
+    server.start()
+
+
+def roll_back_disk(server):
+    """Like the rollback of a block device, this leaves no sign in the directory."""
+    destroy_disk(server)
+    server.directory.with_suffix(".snapshot").rename(server.directory)
+
+
 @contextlib.contextmanager
 def mount_small_disk(directory, size):
     """Mounts a tmpfs of `size`, such as "4m", that starts with the content of `directory`."""

@@ -177,7 +177,7 @@ class Simulation {
   int latest_origin_ = 0;                  // The last one that became ready.
   uint64_t latest_limit_ = 0;              // Of its epoch.
   uint32_t past_moves_ = 0;
-  bool is_forcing_again_ = false;  // In CheckProgress.
+  uint64_t forced_limit_ = 0;  // Of the epoch of a forced recovery.
 
   std::vector<RevisionPointer> revisions_;
   std::vector<uint64_t> publish_revisions_;

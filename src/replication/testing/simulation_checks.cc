@@ -47,7 +47,7 @@ void MixDisk(uint64_t& hash, const SimulatedDisk& disk) {
              disk.objects, disk.is_restored_copy, static_cast<uint64_t>(record.role),
              static_cast<uint64_t>(record.phase), epoch.first_revision, epoch.limit,
              epoch.replaceable_limit, epoch.last_revision.value_or(-1), record.confirmed_revision,
-             record.key_list.value_or(Hash()).GetPrefix()});
+             record.is_witnessed, record.key_list.value_or(Hash()).GetPrefix()});
   for (const std::string& url : record.replica_urls) Mix(hash, {std::stoul(url)});
 }
 
@@ -98,7 +98,8 @@ void Simulation::CheckNode(int index, bool was_available) {
   }
   const OriginState& origin = *node.origin;
   if (has_become_available) {
-    if (origin.config.is_forced && origin.revision_before_loss == 0 && !is_forcing_again_) {
+    if (origin.config.is_forced && origin.revision_before_loss == 0) {
+      forced_limit_ = origin.leader.first_limit;
       if ((node.required_publishes & ~publishes) != 0) {
         Report("a forced recovery has dropped a confirmed publish that a replica showed");
       }
@@ -150,8 +151,11 @@ void Simulation::CheckProgress() {
   const uint64_t publish = uint64_t{1} << publish_revisions_.size();
   const int index = latest_origin_;
   // A forced epoch may have reached no replica, whose revisions then look forged to a later start.
-  if (HasHappened(kRestartForced) && !run_until([&] { return IsAvailable(index); })) {
-    is_forcing_again_ = true;
+  const bool is_forced_epoch_lost =
+      forced_limit_ > 0 && std::ranges::none_of(nodes_, [&](const Node& node) {
+        return node.replica && node.disk.record.epoch.value_or(Epoch()).limit >= forced_limit_;
+      });
+  if (is_forced_epoch_lost && !run_until([&] { return IsAvailable(index); })) {
     Crash(index);
     Start(index, /*is_forced=*/true);
   }

@@ -62,10 +62,8 @@ bool Simulation::IsAllowed(const Choice& choice) const {
     case kRestartCorrupt:
       return CanBecomeStale(choice.node);
     case kRestartRestored:
-      return has_snapshot && CanBecomeStale(choice.node);
     case kRestartRolledBack:
-      // Assumption 4.
-      return has_snapshot && CanBecomeStale(choice.node) && scenario_->origin_count == 1;
+      return has_snapshot && CanBecomeStale(choice.node);
     case kRestartForced:
       return IsOrigin(choice.node) && has_snapshot && !HasHappened(kRestartForced);
     case kChangeList:
@@ -181,6 +179,10 @@ void Simulation::Apply(const Choice& choice) {
     if (move == kRestartRestored || move == kRestartRolledBack || move == kRestartForced) {
       node.disk = *node.snapshots[argument];
       node.disk.is_restored_copy |= move != kRestartRolledBack;
+    }
+    // Half of the other restarts are those of the machine.
+    if ((move != kRestart && move != kChangeList) || DrawChance(50)) {
+      node.disk.record.is_witnessed = false;
     }
     // The promises are suspended.
     if (move == kRestartForced) confirmations_.clear();
