@@ -37,11 +37,12 @@ set_source_files_properties(src/http/client_wire.cc src/http/wire.cc PROPERTIES
 zenith_add_library(catalog LAYERS store http)
 zenith_add_library(fetch LAYERS store http)
 zenith_add_library(trace LAYERS catalog)
+zenith_add_library(grid LAYERS trace)
 zenith_add_library(publish LAYERS trace fetch PUBLIC LibArchive::LibArchive PkgConfig::sqlite3 ZLIB::ZLIB)
 zenith_add_library(replication LAYERS format)
-zenith_add_library(replica LAYERS trace fetch replication)
-zenith_add_library(proxy LAYERS trace fetch)
-zenith_add_library(worker LAYERS trace fetch pin PUBLIC PkgConfig::fuse3
+zenith_add_library(replica LAYERS grid fetch replication)
+zenith_add_library(proxy LAYERS grid fetch)
+zenith_add_library(worker LAYERS grid fetch pin PUBLIC PkgConfig::fuse3
   PARTS privilege client_options content revision prefetch read_health client_status client
         fuse inode preload vfs daemon job)
 zenith_add_library(cluster LAYERS http)

@@ -19,4 +19,5 @@ target_sources(cvmfs_fuzzer PRIVATE ../src/cvmfs/attribute_list.cc ../src/cvmfs/
   ../src/cvmfs/inflater.cc ../src/cvmfs/signed_files.cc)
 target_link_libraries(cvmfs_fuzzer PRIVATE OpenSSL::Crypto ZLIB::ZLIB)
 target_sources(acl_fuzzer PRIVATE ../src/publish/access_acl.cc ../src/publish/nfs4_acl.cc)
+target_link_libraries(grid_fuzzer PRIVATE zenith_grid)
 target_link_libraries(replication_fuzzer PRIVATE zenith_replication)

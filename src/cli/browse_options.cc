@@ -16,6 +16,24 @@ std::optional<std::string> MapMountedTarget(const MountedPath& mounted, const st
   return '/' + target.substr(mounted.mount_point.size());
 }
 
+// Returns the mount that stands for the URL of `options`, with the other options applied.
+StatusOr<MountedPath> LocateSourceMount(const BrowseOptions& options) {
+  const std::string& target = options.fetch.replica_urls.front();
+  ZENITH_ASSIGN_OR_RETURN(MountedPath mounted, LocateInMount(target));
+  if (!mounted.path.empty()) {
+    return InvalidArgumentError("{} is not a mount point; give {}, and the path separately",
+                                Quote(target), Quote(mounted.mount_point));
+  }
+  FetcherOptions& fetch = mounted.options.fetch;
+  fetch.timeout = options.fetch.timeout;
+  fetch.allow_direct |= options.fetch.allow_direct;
+  if (!options.fetch.proxy_urls.empty()) fetch.proxy_urls = options.fetch.proxy_urls;
+  if (!options.fetch.backup_proxy_urls.empty()) {
+    fetch.backup_proxy_urls = options.fetch.backup_proxy_urls;
+  }
+  return mounted;
+}
+
 }  // namespace
 
 bool IsLocalTarget(const std::string& target, bool has_trusted_key) {
@@ -37,26 +55,23 @@ void AddBrowseSourceOptions(Command& command, BrowseOptions& options) {
   });
 }
 
+StatusOr<FetcherOptions> GetFetcherOptions(const BrowseOptions& options) {
+  if (!IsLocalTarget(options.fetch.replica_urls.front(), options.trusted_root != PublicKey()))
+    return options.fetch;
+  ZENITH_ASSIGN_OR_RETURN(const MountedPath mounted, LocateSourceMount(options));
+  return mounted.options.fetch;
+}
+
 StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& options) {
   const std::string& target = options.fetch.replica_urls.front();
   const bool has_trusted_key = options.trusted_root != PublicKey();
   if (!IsLocalTarget(target, has_trusted_key))
     return RepositoryBrowser::Open(options.fetch, options.trusted_root);
-  ZENITH_ASSIGN_OR_RETURN(MountedPath mounted, LocateInMount(target));
-  if (!mounted.path.empty()) {
-    return InvalidArgumentError("{} is not a mount point; give {}, and the path separately",
-                                Quote(target), Quote(mounted.mount_point));
-  }
-  FetcherOptions& fetch = mounted.options.fetch;
-  fetch.timeout = options.fetch.timeout;
-  fetch.allow_direct |= options.fetch.allow_direct;
-  if (!options.fetch.proxy_urls.empty()) fetch.proxy_urls = options.fetch.proxy_urls;
-  if (!options.fetch.backup_proxy_urls.empty()) {
-    fetch.backup_proxy_urls = options.fetch.backup_proxy_urls;
-  }
+  ZENITH_ASSIGN_OR_RETURN(const MountedPath mounted, LocateSourceMount(options));
   const PublicKey& trusted_root =
       has_trusted_key ? options.trusted_root : mounted.options.trusted_root;
-  ZENITH_ASSIGN_OR_RETURN(auto browser, RepositoryBrowser::Open(fetch, trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(auto browser,
+                          RepositoryBrowser::Open(mounted.options.fetch, trusted_root));
   browser->set_symlink_mapper(std::bind_front(MapMountedTarget, mounted));
   return browser;
 }

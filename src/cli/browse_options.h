@@ -25,6 +25,9 @@ bool IsLocalTarget(const std::string& target, bool has_trusted_key);
 // unless `options` has one.
 StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& options);
 
+// Returns the sources that OpenBrowser would use.
+StatusOr<FetcherOptions> GetFetcherOptions(const BrowseOptions& options);
+
 // Adds --revision and --tag.
 void AddRevisionOptions(Command& command, BrowseOptions& options);
 

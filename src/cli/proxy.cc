@@ -6,12 +6,15 @@
 #include "cli/command.h"
 #include "cli/repository_options.h"
 #include "cli/server_options.h"
+#include "grid/reports.h"
 
 namespace zenith {
 namespace {
 
 Status RunProxy(const ProxyOptions& options) {
   if (options.max_connections == 0) return InvalidArgumentError("--max-connections must not be 0");
+  if (options.report_interval < kMinReportInterval || options.report_interval > kMaxReportInterval)
+    return InvalidArgumentError("--report-interval must be from 50ms to 10m");
   ZENITH_RETURN_IF_ERROR(CheckCryptographySupport());
   ZENITH_RETURN_IF_ERROR(PrepareServerProcess());
   StartLogWriterThread();
@@ -52,6 +55,13 @@ void DefineProxy(Command& command) {
                           "(default: a quarter of --cache-size)");
   command.AddOption("--peer-threshold", options->peer_threshold,
                     "Number of workers fetching at once from which they use peers; 0: always");
+  command.AddCustomOption("--site", "NAME", "Report this site's state and usage to the origin",
+                          [options](const std::string& name) {
+                            options->site_name = name;
+                            return ValidateSiteName(name);
+                          });
+  command.AddOption("--report-interval", options->report_interval,
+                    "Time between the reports of --site; workers report six times less often");
   command.AddOption("--threads", options->thread_count, "Event loops; 0 means one per core");
   command.AddOption("--max-connections", options->max_connections,
                     "Limit of open worker connections, lowered to fit the descriptor limit");

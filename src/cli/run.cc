@@ -6,6 +6,7 @@
 #include "catalog/revision_index.h"
 #include "cli/command.h"
 #include "pin/launcher_protocol.h"
+#include "worker/job/job_report.h"
 #include "worker/job/node_mounts.h"
 #include "worker/job/pinned_mount.h"
 
@@ -17,6 +18,7 @@ struct RunOptions {
   bool pin_all_mounts = false;
   bool waives_caller_check = false;
   std::string expected_pins;
+  std::string report_path;
   std::vector<std::string> shared_directories;
   RevisionSelector selector;
   Duration timeout = kSelectionTimeout;
@@ -57,7 +59,19 @@ StatusOr<Pins> SelectPins(const RunOptions& options, const WaitReporter& report_
   return MakeSinglePin(mount_point, revision);
 }
 
+// Returns only if the job does not start.
+StatusOr<int> ExecuteJob(const RunOptions& options, const Pins& pins) {
+  ZENITH_ASSIGN_OR_RETURN(const int error_number,
+                          ExecutePinned(pins, options.command_line,
+                                        {.covers_all_mounts = options.pin_all_mounts,
+                                         .waives_caller_check = options.waives_caller_check},
+                                        options.shared_directories));
+  fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(options.command_line[0])));
+  return GetExecFailureExitCode(error_number);
+}
+
 StatusOr<int> RunPinned(RunOptions options) {
+  const MonotonicTime start_time = GetMonotonicTime();
   // Without MOUNTPOINT, the first positional argument is the program.
   if (!options.has_mount_point())
     options.command_line.insert(options.command_line.begin(), options.mount_point);
@@ -75,13 +89,18 @@ StatusOr<int> RunPinned(RunOptions options) {
   if (options.expected_pins.empty() || !pins.empty()) unsetenv("ZENITH_REVISION");
   if (const Pins readable = GetReadablePins(pins); has_revision_variable && readable.size() == 1)
     setenv("ZENITH_REVISION", std::to_string(readable.begin()->second).c_str(), 1);
-  ZENITH_ASSIGN_OR_RETURN(const int error_number,
-                          ExecutePinned(pins, options.command_line,
-                                        {.covers_all_mounts = options.pin_all_mounts,
-                                         .waives_caller_check = options.waives_caller_check},
-                                        options.shared_directories));
-  fmt::print(stderr, "zenith run: {}\n", ErrnoError(error_number, Quote(options.command_line[0])));
-  return GetExecFailureExitCode(error_number);
+  if (options.report_path.empty()) return ExecuteJob(options, pins);
+  const auto execute_job = [&] {
+    const StatusOr<int> exit_code = ExecuteJob(options, pins);
+    if (!exit_code.ok())
+      fmt::print(stderr, "zenith run: {}\n",
+                 EscapeControlCharacters(GetMessage(exit_code.status())));
+    return exit_code.value_or(kExitFailure);
+  };
+  const Pins reported_pins =
+      options.expected_pins.empty() ? pins : ParsePins(options.expected_pins);
+  return RunJobWithReport(options.report_path, GetReadablePins(reported_pins),
+                          GetMonotonicTime() - start_time, execute_job);
 }
 
 const CommandRegistration kRegistration(
@@ -111,6 +130,11 @@ const CommandRegistration kRegistration(
       command.AddFlag("--no-caller-check", options->waives_caller_check,
                       "Keep the live tree fast for others, although a later automount of it can "
                       "then show this job another revision");
+      command
+          .AddOption("--report", options->report_path,
+                     "When the job has ended, write to this file where it has waited")
+          .SetValueName("FILE")
+          .RejectEmptyValue();
       command.AddOption("--timeout", options->timeout,
                         "Do not start the job if the mounts take longer to answer");
       command.AddExample("zenith run /sw -- /sw/python/3.12/bin/python analysis.py");

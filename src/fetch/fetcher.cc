@@ -217,6 +217,8 @@ FetchedManifest FetcherImpl::ConvertManifestResult(const ManifestRequest& reques
   const HttpHeaders& headers = result.response.headers;
   const bool is_from_zenith_proxy = IsFromZenithProxy(headers);
   const std::optional<uint64_t> age_seconds = headers.GetNumber("Age");
+  if (const auto interval_ms = headers.GetNumber(kReportIntervalHeader))
+    selector_.SetReportIntervalMs(*interval_ms);
   if (const auto latency_ms = headers.GetNumber(kUpstreamLatencyHeader)) {
     selector_.ReportReplicaLatency(
         request.replica, std::chrono::milliseconds(std::min<uint64_t>(*latency_ms, 60'000)));

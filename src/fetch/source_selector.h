@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -113,6 +114,10 @@ class SourceSelector {
   void ReportProxyDelivery(int proxy);
   void ReportReplicaDelivery(int replica);
 
+  // The last value of kReportIntervalHeader, or 0 if no proxy has sent one.
+  void SetReportIntervalMs(uint64_t interval_ms) { report_interval_ms_ = interval_ms; }
+  uint64_t GetReportIntervalMs() const { return report_interval_ms_; }
+
   std::vector<SourceStatus> GetReplicaStatuses() const;
   std::vector<SourceStatus> GetProxyStatuses() const;
 
@@ -143,6 +148,7 @@ class SourceSelector {
   const bool allow_direct_;
   std::vector<uint64_t> proxy_seeds_;
 
+  std::atomic<uint64_t> report_interval_ms_ = 0;
   mutable Mutex mutex_;
   std::vector<Source> replicas_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<Hash> hot_objects_ ABSL_GUARDED_BY(mutex_);

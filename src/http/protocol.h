@@ -58,6 +58,9 @@ inline constexpr int kSpreadStatus = 421;
 // On a proxy's manifest responses: its shortest recent response time from that upstream.
 inline constexpr std::string_view kUpstreamLatencyHeader = "Zenith-Upstream-Latency-Ms";
 
+// On the responses of a proxy with --site: the milliseconds between a worker's reports to it.
+inline constexpr std::string_view kReportIntervalHeader = "Zenith-Report-Ms";
+
 // Returns "/objects/ab/cdef...".
 std::string MakeObjectUrlPath(const Hash& hash);
 

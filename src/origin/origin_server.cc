@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "grid/grid_service.h"
 #include "origin/purge/purge_list_restorer.h"
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
@@ -73,6 +74,12 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
       *server->repository_, options.trace_lifetime,
       is_intact ? std::vector<std::string>() : options.replica_urls,
       [&replication = *server->replication_] { return replication.CheckReady().ok(); });
+  server->grid_ =
+      std::make_unique<GridService>(file_system, server->repository_->state_directory() + "/sites",
+                                    [&self = *server]() -> StatusOr<uint64_t> {
+                                      ZENITH_RETURN_IF_ERROR(self.replication_->CheckReady());
+                                      return self.repository_->GetHead()->manifest.revision;
+                                    });
   ZENITH_ASSIGN_OR_RETURN(server->http_client_, HttpClient::Create());
   const CopyTargets copy_targets{options.replica_urls, server->http_client_.get(),
                                  std::bind_front(&OriginServer::SignCopyRequest, server.get())};
@@ -157,7 +164,8 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
                                                                         HttpResponder responder) {
     if (request.method == "POST" && request.path == kPublishUrlPath) {
       handle_publish(std::move(request), std::move(responder));
-    } else if (!traces_->TryHandleRequest(request, responder)) {
+    } else if (!traces_->TryHandleRequest(request, responder) &&
+               !grid_->TryHandleRequest(request, responder)) {
       replication_->HandleRequest(std::move(request), std::move(responder));
     }
   };

@@ -12,6 +12,7 @@
 
 namespace zenith {
 
+class GridService;
 class TraceLearner;
 
 struct OriginOptions {
@@ -64,6 +65,7 @@ class OriginServer {
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Replication> replication_;
   std::unique_ptr<TraceLearner> traces_;
+  std::unique_ptr<GridService> grid_;
   std::unique_ptr<HttpClient> http_client_;
   std::unique_ptr<PublishService> publish_service_;
   std::unique_ptr<HttpServer> http_server_;

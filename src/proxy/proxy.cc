@@ -16,6 +16,7 @@
 #include "proxy/replica_directory.h"
 #include "proxy/repository_list.h"
 #include "proxy/siblings/sibling_follower.h"
+#include "proxy/site_reporter.h"
 #include "proxy/traces/site_traces.h"
 #include "proxy/upstream_error.h"
 
@@ -36,12 +37,14 @@ class SiteProxy final : public Proxy {
         cache_(std::move(disk_cache)),
         client_(std::move(client)),
         object_client_(std::move(object_client)),
+        reporter_(options, *client_),
         purge_record_(options.cache_directory),
         siblings_(options.siblings, purge_record_),
         shared_objects_(cache_, options.siblings.empty() ? 0 : options.cache_bytes / 2),
         objects_(options, cache_, misses_, shared_objects_),
         repositories_(options.cache_directory + "/repositories"),
-        traces_(options, cache_, misses_, std::move(trace_client)),
+        traces_(options, cache_, misses_, std::move(trace_client),
+                std::bind_front(&SiteReporter::RecordTrace, &reporter_)),
         purges_(options, &manifests_, &cache_, &purge_record_, client_.get()) {
     const bool warms_up = options.warms_up_connections;
     for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});
@@ -56,11 +59,14 @@ class SiteProxy final : public Proxy {
       manifests_.FollowUpstream(text, /*is_configured=*/false);
       traces_.FollowRepository(text);
     }
+    reporter_.Start({[this] { return manifests_.GetUpstreamStatuses(); },
+                     [this] { return traces_.ListPushes(); }});
     ReportCacheMetrics({});
   }
 
   ~SiteProxy() override {
     server_.reset();
+    reporter_.Stop();
     directory_->Stop();
     purges_.Stop();
     traces_.Stop();
@@ -77,6 +83,7 @@ class SiteProxy final : public Proxy {
                                      .congestion_control = kLanCongestionControl};
     server_options.response_headers.Add(kProxyHeader, "1");
     server_options.response_headers.Add("Connection", kProxyHeader);
+    reporter_.AddResponseHeaders(server_options.response_headers);
     ZENITH_ASSIGN_OR_RETURN(server_,
                             HttpServer::Start(std::move(server_options),
                                               std::bind_front(&SiteProxy::RouteRequest, this)));
@@ -101,6 +108,7 @@ class SiteProxy final : public Proxy {
   // Every proxy of a site fetches what a new mount needs, so each can replace one that has failed.
   void HandleRevision(const std::string& upstream_url, const Manifest& manifest) {
     traces_.RecordManifest(upstream_url, manifest);
+    reporter_.RecordManifest(upstream_url, manifest);
     misses_.Prefetch(upstream_url, {{manifest.key_list, manifest.root}},
                      FetchPriority::kSpeculative);
     repositories_.Save([this] { return manifests_.ListFollowedUrls(); });
@@ -136,6 +144,7 @@ class SiteProxy final : public Proxy {
           403,
           Quote(request.origin + request.path) + " is not below an --allow URL of this proxy"));
     }
+    if (!object && reporter_.TryHandleRequest(*upstream_url, resource, request, responder)) return;
     if (resource == kLiveTracesUrlPath && (request.method == "GET" || request.method == "POST")) {
       return traces_.HandleLiveRequest(*upstream_url, std::move(request), responder);
     }
@@ -252,6 +261,7 @@ class SiteProxy final : public Proxy {
   const std::unique_ptr<HttpClient> client_;
   // Separate, so that no long poll occupies a connection that has left slow start.
   const std::unique_ptr<HttpClient> object_client_;
+  SiteReporter reporter_;
   PurgeRecord purge_record_;
   SiblingSet siblings_;
   SharedObjectLog shared_objects_;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/signing.h"
 #include "base/status.h"
 #include "base/text.h"
@@ -28,6 +29,8 @@ struct ProxyOptions {
   int thread_count = 0;  // 0: one per core.
   uint64_t max_connections = 65536;
   bool warms_up_connections = true;
+  std::string site_name;  // If set, the proxy reports its site.
+  Duration report_interval = std::chrono::seconds(10);
   std::string ca_file;  // For HTTPS upstreams. Empty: the system's certificates.
 };
 

@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "grid/site_relay.h"
 #include "replica/copy_service.h"
 #include "replica/epoch_offer_message.h"
 #include "replica/garbage_collector.h"
@@ -141,6 +142,10 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   void HandleRequest(HttpRequest request, HttpResponder responder) {
     if (traces_.TryHandleRequest(request, responder)) return;
+    if (IsSitesUrlPath(request.path)) {
+      return site_relay_.ForwardRequest(request, request.path, follower_.GetProgress().origin_url,
+                                        upstreams_.ListUrls(), responder);
+    }
     if (request.path == kCollectUrlPath) return collector_.HandleRequest(request, responder);
     if (request.path == kCopyUrlPath) return copies_.HandleRequest(request, responder);
     if (request.path == kVoterHealthUrlPath)
@@ -410,6 +415,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   CopyService copies_{repository_.get(), [this] { return follower_.GetProgress().origin_url; },
                       options_.parallel_request_count, stop_token_};
   TraceMirror traces_{*repository_, *http_, upstreams_, stop_token_};
+  SiteRelay site_relay_{*http_};
   ThreadPool epoch_pool_{"epoch", /*max_threads=*/2, /*max_queued_tasks=*/64};
   std::unique_ptr<HttpServer> server_;
   std::jthread upstream_thread_;

@@ -171,6 +171,8 @@ class ClientImpl final : public Client {
                                writer_.GetStatistics(), files_.counters(), *errors_,
                                io_errors_.value()});
   }
+  Fetcher* GetReportFetcher() override { return options_.report_traces ? fetcher_.get() : nullptr; }
+  uint64_t GetIoErrorCount() const override { return io_errors_.value(); }
   void Stop() override {
     executor_.Stop();
     planner_.FlushReports();

@@ -25,6 +25,7 @@ struct DiskCacheUsage {
   uint64_t written_bytes = 0;  // Fetched by any client of the cache. Renewals do not count.
 };
 
+class Fetcher;
 class TagFollower;
 
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
@@ -140,6 +141,10 @@ class Client {
   // An object with the repository name, "adopted_revision", ages, sources, cache and transfer
   // counts, and recent errors. docs/monitoring.md has the fields. Never waits for the network.
   virtual nlohmann::json GetStatus() const = 0;
+
+  // For the reports to the site's proxies. Null if this client sends none.
+  virtual Fetcher* GetReportFetcher() { return nullptr; }
+  virtual uint64_t GetIoErrorCount() const { return 0; }
 
   // Makes blocked and later calls that need the network fail with kCancelled. Idempotent.
   virtual void Stop() = 0;

@@ -257,8 +257,8 @@ std::vector<PushStatus> ReleasePusher::ListStatuses() const {
     std::string_view state = push->is_over_budget ? "over-budget" : "failed";
     if (push->IsActive()) state = "fetching";
     if (push->IsComplete()) state = "complete";
-    statuses.push_back(
-        {release, push->request.entry.bundle, state, push->total_bytes, push->cached_bytes});
+    statuses.push_back({release, push->request.entry.bundle, state, push->total_bytes,
+                        push->cached_bytes, push->request.upstream_url, push->start_time});
   }
   return statuses;
 }

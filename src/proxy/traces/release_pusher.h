@@ -20,6 +20,8 @@ struct PushStatus {
   // Of the objects that this proxy owns. Both are 0 until the bundle has arrived.
   uint64_t total_bytes = 0;
   uint64_t cached_bytes = 0;
+  std::string upstream_url;
+  MonotonicTime start_time;
 };
 
 // Uses only WAN capacity that would be idle. Thread-safe, and no method blocks. Before destroying

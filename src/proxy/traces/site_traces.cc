@@ -23,8 +23,9 @@ size_t HashDirectory(std::string_view repository_id, std::string_view path) {
 using namespace proxy_tuning;
 
 SiteTraces::SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
-                       std::unique_ptr<HttpClient> http)
-    : usage_path_(options.cache_directory + "/site-usage"),
+                       std::unique_ptr<HttpClient> http, ReportObserver on_report)
+    : on_report_(std::move(on_report)),
+      usage_path_(options.cache_directory + "/site-usage"),
       siblings_(options.siblings),
       http_(std::move(http)),
       usage_(LoadStateFile(GetRealFileSystem(), usage_path_, DecodeSiteUsage)),
@@ -167,6 +168,7 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
 }
 
 void SiteTraces::ConsumeReport(const HttpRequest& request, const TraceReport& report) {
+  on_report_(request.origin, report);
   absl::flat_hash_set<std::string_view> directories;
   for (const TraceSet::Step& step : report.set.traces.front().steps) {
     if (directories.size() >= kMaxDirectoriesPerReport) break;

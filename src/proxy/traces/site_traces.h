@@ -20,8 +20,11 @@ namespace zenith {
 // and stop the client of `misses`.
 class SiteTraces {
  public:
+  // Told of each admitted report, on a thread that may block.
+  using ReportObserver = std::function<void(const std::string& upstream_url, const TraceReport&)>;
+
   SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
-             std::unique_ptr<HttpClient> http);
+             std::unique_ptr<HttpClient> http, ReportObserver on_report);
 
   void Stop();
 
@@ -51,6 +54,7 @@ class SiteTraces {
 
   // Returns the "prefetch" member of the proxy's status.
   nlohmann::json DescribePushes() const;
+  std::vector<PushStatus> ListPushes() const { return pusher_.ListStatuses(); }
 
  private:
   struct Upstream {
@@ -78,6 +82,7 @@ class SiteTraces {
   void SaveUsage() ABSL_EXCLUSIVE_LOCKS_REQUIRED(usage_mutex_);
   SiteShard GetShard();
 
+  const ReportObserver on_report_;
   const std::string usage_path_;
   const std::vector<Url> siblings_;
   const std::unique_ptr<HttpClient> http_;

@@ -136,7 +136,21 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
                                         [&] { return cancellation.IsCancelled(); }));
     return nlohmann::json::object();
   }
-  if (name == "pin") return PinRevision(command, node, caller.uid);
+  if (name == "pin") {
+    context_.jobs().RecordSchedulerJobId(caller.pid, caller.uid, GetStringField(command, "job_id"));
+    return PinRevision(command, node, caller.uid);
+  }
+  if (name == "begin_watch") {
+    ZENITH_ASSIGN_OR_RETURN(const uint64_t id,
+                            context_.jobs().watches().BeginWatch(caller.pid, caller.uid));
+    return nlohmann::json{{"id", id}};
+  }
+  if (const auto id = command.find("id");
+      name == "end_watch" && id != command.end() && id->is_number_unsigned()) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string text,
+                            context_.jobs().watches().EndWatch(id->get<uint64_t>(), caller.uid));
+    return nlohmann::json{{"text", text}};
+  }
   if (const auto number = command.find("number");
       name == "expect" && number != command.end() && number->is_number_unsigned()) {
     pinned_trees_.ExpectRevision(number->get<uint64_t>());

@@ -24,8 +24,9 @@ struct ControlHooks {
 };
 
 // Answers the control channel (see control_message.h). Any user who can open the mount may send
-// "status", "metrics", "pin" and "expect"; only an ordinary user who has mounted it, and root with
-// CAP_SYS_ADMIN, may send "switch" and "reload", and see the errors of other users. Thread-safe.
+// "status", "metrics", "pin", "expect", "begin_watch" and "end_watch"; only an ordinary user who
+// has mounted it, and root with CAP_SYS_ADMIN, may send "switch" and "reload", and see the errors
+// of other users. Thread-safe.
 class ControlServer {
  public:
   ControlServer(MountContext* context, RevisionSwitcher* switcher, SwitchPolicy* policy,

@@ -12,6 +12,12 @@
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
+namespace {
+
+// A round visits every cached file.
+constexpr int kReportsPerUsageRound = 10;
+
+}  // namespace
 
 MountServer::MountServer(Client* client, const Revision& first_revision, int device_descriptor,
                          SharedState* state, MountServerOptions options)
@@ -50,6 +56,8 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
 MountServer::~MountServer() {
   context_.client().SetAdoptionCallback([](const Revision&) {});
   walks_.CancelWaits();
+  if (reporter_.GetInterval()) warm_uses_.EndRound();
+  reporter_.SendFinalReport();
   context_.client().Stop();
 }
 
@@ -94,7 +102,9 @@ void MountServer::RunMaintenance() {
       context_.negatives().HasExcessEntries())
     ScheduleBackgroundWork();
   CheckInodeCount();
-  if (renewer_.IsRoundDue()) WakeInodeThread();
+  if (renewer_.IsRoundDue() || IsUsageRoundDue()) WakeInodeThread();
+  context_.jobs().watches().RemoveAbandonedWatches();
+  reporter_.SendReportIfDue();
 }
 
 bool MountServer::HasExcessInodes() {
@@ -121,6 +131,7 @@ void MountServer::RunInodeThread(const std::stop_token& stop) {
     has_inode_work_.wait(false);
     if (!stop.stop_requested()) DropExcessInodes();
     if (!stop.stop_requested() && renewer_.IsRoundDue()) RenewUsedFiles();
+    if (!stop.stop_requested() && IsUsageRoundDue()) FindWarmUses();
     has_inode_work_ = false;
   }
 }
@@ -138,11 +149,26 @@ void MountServer::RenewUsedFiles() {
   if (!status.ok()) LogWarning("the disk cache may evict files that are in use: {}", status);
 }
 
+bool MountServer::IsUsageRoundDue() const {
+  const std::optional<Duration> interval = reporter_.GetInterval();
+  return interval &&
+         GetMonotonicTime() >= usage_round_time_.load() + kReportsPerUsageRound * *interval;
+}
+
+void MountServer::FindWarmUses() {
+  usage_round_time_ = GetMonotonicTime();
+  const Status status =
+      warm_uses_.BeginRound(OpenMount(), warm_uses_.EndRound(), dispatcher_.file_holder_pid());
+  if (!status.ok()) LogDebug("warm reads are not reported: {}", status);
+}
+
 void MountServer::DropExcessInodes() {
   if (!HasExcessInodes()) return;  // The request was decided during the previous drop.
   const size_t inode_count = context_.table().GetNodeCount();
   reaper_.RecordDrop(context_.client().GetAdoptedRevision().number);
   const bool had_round = renewer_.EndRound();
+  const bool reports_uses = reporter_.GetInterval().has_value();
+  if (reports_uses) warm_uses_.EndRound();
   const std::vector<HeldFile> files = ListHeldFiles();
   const auto drop_inodes = [this] {
     const Status status = options_.drop_unused_inodes
@@ -157,6 +183,7 @@ void MountServer::DropExcessInodes() {
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   inode_limit_.RecordDrop(context_.table().GetWeightedNodeCount(), GetMonotonicTime());
   if (had_round) RenewUsedFiles();
+  if (reports_uses) FindWarmUses();
 }
 
 void MountServer::ScheduleBackgroundWork() {

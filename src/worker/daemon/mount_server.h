@@ -10,9 +10,11 @@
 #include "worker/daemon/request_loop.h"
 #include "worker/daemon/root_shard_loader.h"
 #include "worker/daemon/shared_state.h"
+#include "worker/daemon/worker_reporter.h"
 #include "worker/fuse/memory_reclaim.h"
 #include "worker/vfs/inode_limit.h"
 #include "worker/vfs/used_file_renewer.h"
+#include "worker/vfs/warm_use_finder.h"
 
 namespace zenith {
 
@@ -72,6 +74,8 @@ class MountServer {
   std::vector<HeldFile> ListHeldFiles() const;
   void DropExcessInodes();
   void RenewUsedFiles();
+  bool IsUsageRoundDue() const;
+  void FindWarmUses();
   void RunInodeThread(const std::stop_token& stop);
 
   const MountServerOptions options_;
@@ -85,9 +89,15 @@ class MountServer {
   RootShardLoader root_shards_;
   RevisionReaper reaper_;
   UsedFileRenewer renewer_{&context_};
+  WarmUseFinder warm_uses_{&context_};
+  std::atomic<MonotonicTime> usage_round_time_ = GetMonotonicTime();
   PinnedTrees pinned_trees_;
   LiveTreeGuard live_tree_guard_;
   ControlServer control_;
+  WorkerReporter reporter_{&context_, [this](WorkerReport& report) {
+                             report.job_revision = policy_.GetJobRevision().number;
+                             report.problem = GetMessage(CheckHealth());
+                           }};
   RequestDispatcher dispatcher_;
   RequestLoop loop_;
   // After loop_, because a switch in progress needs the requests in flight to be answered.

@@ -34,6 +34,7 @@ class RequestDispatcher final : public RequestHandler {
   bool IsUrgentRequest(const Request& request) override { return IsPinningRequest(request); }
   bool HasOwnPidNamespace() const override { return !is_external_mount_; }
   std::optional<std::string> GetJobPath(const Request& request) override;
+  JobLedger& GetJobLedger() override { return context_.jobs(); }
   void FailRequest(const Request& request, const Status& error) override;
   // For RunWithFilesHeld, whose requests are no job's.
   std::atomic<pid_t>& file_holder_pid() { return file_holder_pid_; }

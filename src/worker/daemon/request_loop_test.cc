@@ -21,11 +21,13 @@ class CallbackHandler final : public RequestHandler {
     return OkStatus();
   }
   bool IsPinnedRequest(const Request& /*request*/) override { return false; }
+  JobLedger& GetJobLedger() override { return jobs_; }
   void FailRequest(const Request& /*request*/, const Status& error) override {
     ADD_FAILURE() << error;
   }
 
  private:
+  JobLedger jobs_;
   const std::function<void()> on_request_;
 };
 

@@ -18,6 +18,12 @@ void SetPendingCountMetric(size_t request_count) {
   gauge.Set(static_cast<double>(request_count));
 }
 
+SlowJobLog::Cause GetWaitCause(const fuse_in_header& header) {
+  using enum SlowJobLog::Cause;
+  if (header.opcode == FUSE_IOCTL) return kRevision;
+  return header.opcode == FUSE_READ ? kContent : kCatalog;
+}
+
 }  // namespace
 
 PendingRequests::PendingRequests(const Channel& channel, RequestJournal& journal, Client& client,
@@ -53,9 +59,11 @@ void PendingRequests::HandleRequest(const Request& request) {
     if (call.TryCancelTasks()) RefuseRequest(request);  // Otherwise the task replies.
     return;
   }
-  if (admission == Admission::kQueue) return QueueRead(*slot_index, std::move(call));
+  const uint64_t watch_id = BeginWatchedWait(request, admission == Admission::kQueue);
+  if (admission == Admission::kQueue) return QueueRead(*slot_index, std::move(call), watch_id);
   MutexLock lock(mutex_);
   const PendingPtr pending = AddRequest(*slot_index, std::move(call), State::kRunning);
+  pending->watch_id = watch_id;
   lock.unlock();
   HandleResult(pending, MakePendingError());
 }
@@ -120,9 +128,23 @@ PendingRequests::PendingPtr PendingRequests::AddRequest(size_t slot_index, Reque
   return pending;
 }
 
-void PendingRequests::QueueRead(size_t slot_index, RequestContext call) {
+uint64_t PendingRequests::BeginWatchedWait(const Request& request, bool is_queued) {
+  const fuse_in_header& header = request.header();
+  JobWatches& watches = handler_.GetJobLedger().watches();
+  const uint64_t watch_id = watches.FindWatch(header);
+  if (watch_id == 0) return 0;
+  // The task of an IOCTL may have replied, and its node may be gone.
+  const auto path = header.opcode == FUSE_IOCTL ? "/" : handler_.GetJobPath(request).value_or("/");
+  watches.BeginWait(watch_id, header.unique,
+                    is_queued ? SlowJobLog::Cause::kUserLimit : GetWaitCause(header), path);
+  return watch_id;
+}
+
+void PendingRequests::QueueRead(size_t slot_index, RequestContext call, uint64_t watch_id) {
   MutexLock lock(mutex_);
-  const Request request = AddRequest(slot_index, std::move(call), State::kQueued)->request;
+  const PendingPtr pending = AddRequest(slot_index, std::move(call), State::kQueued);
+  pending->watch_id = watch_id;
+  const Request request = pending->request;
   const uint32_t user_id = request.header().uid;
   const std::optional<uint64_t> refused_unique =
       backlogs_[user_id].AddQueuedRead(request, requests_.size());
@@ -218,6 +240,12 @@ void PendingRequests::ReleaseRequest(const PendingPtr& pending) {
   if (pending->on_done) pending->on_done();
   const fuse_in_header& header = pending->request.header();
   const MutexLock lock(mutex_);
+  if (pending->watch_id != 0) {
+    using enum SlowJobLog::Cause;
+    const auto cause =
+        pending->is_pinned ? std::optional(pending->is_absent ? kRevision : kOutage) : std::nullopt;
+    handler_.GetJobLedger().watches().EndWait(pending->watch_id, header.unique, cause);
+  }
   requests_.erase(header.unique);
   backlogs_[header.uid].RemoveRequest(header);
   ActivateReads(header.uid);
@@ -271,7 +299,7 @@ std::vector<SlowJobLog::Wait> PendingRequests::ListWaits() {
     std::optional<std::string> path = handler_.GetJobPath(pending->request);
     if (!path) continue;
     const fuse_in_header& header = pending->request.header();
-    SlowJobLog::Cause cause = header.opcode == FUSE_READ ? kContent : kCatalog;
+    SlowJobLog::Cause cause = GetWaitCause(header);
     if (pending->is_pinned) cause = kOutage;
     if (header.opcode == FUSE_IOCTL || pending->is_absent) cause = kRevision;
     if (pending->state == State::kQueued) cause = kUserLimit;
@@ -284,9 +312,9 @@ std::vector<SlowJobLog::Wait> PendingRequests::ListWaits() {
 void PendingRequests::RunMonitor() {
   pthread_setname_np(pthread_self(), "fuse-pending");
   MutexLock lock(mutex_);
-  SlowJobLog slow_jobs;
+  JobLedger& jobs = handler_.GetJobLedger();
   while (!is_stopping_ || !requests_.empty()) {
-    is_monitor_idle_ = requests_.empty() && slow_jobs.IsEmpty();
+    is_monitor_idle_ = requests_.empty() && !jobs.NeedsSamples();
     if (is_monitor_idle_) {
       monitor_needed_.wait(lock);
       if (is_stopping_) continue;
@@ -295,10 +323,7 @@ void PendingRequests::RunMonitor() {
     const auto requests = requests_;
     std::vector<SlowJobLog::Wait> waits = ListWaits();
     lock.unlock();
-    for (SlowJobLog::Wait& wait : waits) wait.job = IdentifyJob(wait.thread_id);
-    for (const std::string& line :
-         slow_jobs.AddSample(waits, fuse_tuning::kMonitorInterval, GetMonotonicTime()))
-      LogInfo("{}", line);
+    jobs.AddSample(std::move(waits), fuse_tuning::kMonitorInterval);
     absl::flat_hash_map<uint32_t, bool> is_killed_by_thread;
     for (const auto& [unique, pending] : requests) {
       if (GetMonotonicTime() - pending->start_time < fuse_tuning::kMonitorInterval) continue;

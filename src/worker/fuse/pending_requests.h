@@ -10,9 +10,9 @@
 
 #include "base/mutex.h"
 #include "worker/fuse/channel.h"
+#include "worker/fuse/job_ledger.h"
 #include "worker/fuse/request_context.h"
 #include "worker/fuse/request_journal.h"
-#include "worker/fuse/slow_job_log.h"
 #include "worker/fuse/user_backlog.h"
 
 namespace zenith {
@@ -33,6 +33,7 @@ class RequestHandler {
   virtual bool IsUrgentRequest(const Request& /*request*/) { return false; }
   // Returns the path that the unanswered `request` concerns, or nullopt unless a job sent it.
   virtual std::optional<std::string> GetJobPath(const Request& /*request*/) { return std::nullopt; }
+  virtual JobLedger& GetJobLedger() = 0;
   // Sends the reply for `error`.
   virtual void FailRequest(const Request& request, const Status& error) = 0;
 };
@@ -75,6 +76,7 @@ class PendingRequests {
     MonotonicTime start_time = GetMonotonicTime();
     MonotonicTime retry_time = start_time;  // Used by the monitor only.
     State state = State::kRunning;          // Guarded by mutex_.
+    uint64_t watch_id = 0;                  // See JobWatches.
     bool is_pinned = false;
     bool is_absent = false;  // It last failed with kNotFound. Guarded by mutex_.
   };
@@ -87,7 +89,9 @@ class PendingRequests {
   void RefuseRequest(const Request& request) const;
   PendingPtr AddRequest(size_t slot_index, RequestContext call, State state)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void QueueRead(size_t slot_index, RequestContext call);
+  // Returns the ID of the watch that covers `request`, or 0.
+  uint64_t BeginWatchedWait(const Request& request, bool is_queued);
+  void QueueRead(size_t slot_index, RequestContext call, uint64_t watch_id);
   void ActivateReads(uint32_t user_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns false unless `pending` was in the state `from`.
   bool ChangeState(Pending& pending, State from, State to);

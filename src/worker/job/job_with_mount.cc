@@ -150,22 +150,6 @@ StatusOr<int> RunKeeper(MountOptions mount, const Job& job, pid_t caller_pid) {
   return wait_status.value_or(kFailureWaitStatus);
 }
 
-// Fills the closed standard descriptors, which stay closed for the job. Otherwise the start pipe
-// could get their numbers, and receive error messages.
-void ReserveStandardDescriptors() {
-  FileDescriptor file;
-  do {
-    file.Release();
-    file.Reset(open("/dev/null", O_RDWR | O_CLOEXEC));
-  } while (file.is_valid() && file.get() <= STDERR_FILENO);
-}
-
-// A terminal sends these to its whole foreground process group, which includes the job.
-bool IsFromTerminal(const siginfo_t& signal) {
-  return signal.si_code == SI_KERNEL &&
-         (signal.si_signo == SIGINT || signal.si_signo == SIGQUIT || signal.si_signo == SIGWINCH);
-}
-
 }  // namespace
 
 Status RunJobWithMount(MountOptions mount, std::optional<uint64_t> revision,

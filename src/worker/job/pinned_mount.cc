@@ -23,6 +23,7 @@
 #include "pin/mount_calls.h"
 #include "worker/job/compatible_revision.h"
 #include "worker/job/control_client.h"
+#include "worker/job/job_report.h"
 #include "worker/job/mount_hold.h"
 #include "worker/job/shared_directories.h"
 
@@ -124,6 +125,8 @@ StatusOr<uint64_t> SelectRevision(const std::string& mount_point,
   if (selector.number) request["revision"] = *selector.number;
   if (!selector.tag.empty()) request["tag"] = selector.tag;
   if (selector.is_running_job) request["running_job"] = true;
+  if (const std::string id = FindSchedulerJobId(); !id.empty())
+    request["job_id"] = id.substr(0, 64);
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json reply, SendControlRequest(mount_point, request));
   if (const std::string warning = reply.value("warning", ""); !warning.empty())
     fmt::print(stderr, "zenith run: warning: {}\n", warning);

@@ -1,5 +1,6 @@
 #include "worker/job/process_tree.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -31,6 +32,19 @@ sigset_t MakeForwardedSignalSet() {
   sigfillset(&signals);
   for (const int signal_number : {SIGTSTP, SIGTTIN, SIGTTOU}) sigdelset(&signals, signal_number);
   return signals;
+}
+
+void ReserveStandardDescriptors() {
+  FileDescriptor file;
+  do {
+    file.Release();
+    file.Reset(open("/dev/null", O_RDWR | O_CLOEXEC));
+  } while (file.is_valid() && file.get() <= STDERR_FILENO);
+}
+
+bool IsFromTerminal(const siginfo_t& signal) {
+  return signal.si_code == SI_KERNEL &&
+         (signal.si_signo == SIGINT || signal.si_signo == SIGQUIT || signal.si_signo == SIGWINCH);
 }
 
 std::vector<pid_t> ListChildren() {

@@ -16,6 +16,13 @@ namespace zenith {
 // Returns every signal except those with which a terminal stops its whole process group.
 sigset_t MakeForwardedSignalSet();
 
+// Fills the closed standard descriptors, which stay closed for an executed program. Otherwise a new
+// descriptor could get such a number, and receive error messages.
+void ReserveStandardDescriptors();
+
+// A terminal sends these signals to its whole foreground process group, which includes the child.
+bool IsFromTerminal(const siginfo_t& signal);
+
 // Returns the children of this process, including zombies.
 std::vector<pid_t> ListChildren();
 

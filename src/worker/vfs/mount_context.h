@@ -2,6 +2,7 @@
 
 #include "worker/client.h"
 #include "worker/fuse/channel.h"
+#include "worker/fuse/job_ledger.h"
 #include "worker/fuse/request_context.h"
 #include "worker/inode/inode_table.h"
 #include "worker/inode/tree_view.h"
@@ -42,11 +43,14 @@ class MountContext {
                                     [this, number] { return client_.FindRevision(number); });
   }
 
-  // Passes `access` to the AccessObserver, once per request of a job.
+  // Passes `access` to the JobLedger and the AccessObserver, once per request of a job.
   void ObserveAccess(const Request& request, RequestContext& call, const Access& access) {
     AccessObserver* observer = client_.GetAccessObserver();
-    if (!call.MarkObserved() || observer == nullptr || preloader_.IsOwnRequest(request)) return;
-    if (!IsReservedPath(access.path)) observer->ObserveAccess(access);
+    if (!call.MarkObserved() || preloader_.IsOwnRequest(request) || IsReservedPath(access.path))
+      return;
+    if (access.kind == Access::Kind::kRead)
+      jobs_.RecordUse(GetUsageKey(access.path), GetUnixSeconds());
+    if (observer != nullptr) observer->ObserveAccess(access);
   }
 
   // Answers a GETATTR of `node`.
@@ -66,6 +70,7 @@ class MountContext {
   const Channel& channel() const { return channel_; }
   InodeTable& table() { return table_; }
   const InodeTable& table() const { return table_; }
+  JobLedger& jobs() { return jobs_; }
   NegativeCache& negatives() { return negatives_; }
   Preloader& preloader() { return preloader_; }
   ReadAheadFilter& read_ahead_filter() { return read_ahead_filter_; }
@@ -78,6 +83,7 @@ class MountContext {
   const Channel channel_;
   InodeTable table_;
   const AttributeEncoder attributes_;
+  JobLedger jobs_;
   Preloader preloader_;
   ReadAheadFilter read_ahead_filter_{&preloader_};
   ListingPreloader listing_preloader_{&preloader_};

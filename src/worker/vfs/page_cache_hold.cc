@@ -9,6 +9,11 @@
 
 namespace zenith {
 
+std::string GetPathInMount(const CachedFile& file, const Node& node) {
+  if (file.revision_id == 0) return node.path;
+  return fmt::format("{}/{}/{}", kRevisionsDirectoryPath, node.revision.number, node.path);
+}
+
 std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count) {
   std::vector<CachedFile> files = table.ListCachedFiles();
   absl::flat_hash_map<NodeId, uint64_t> page_counts_by_tree;
@@ -22,11 +27,7 @@ std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count)
   std::vector<HeldFile> held_files;
   for (const CachedFile& file : files) {
     const std::optional<Node> node = table.GetNodeByKey(file.key);
-    if (!node) continue;
-    held_files.push_back({file.key, file.revision_id == 0
-                                        ? node->path
-                                        : fmt::format("{}/{}/{}", kRevisionsDirectoryPath,
-                                                      node->revision.number, node->path)});
+    if (node) held_files.push_back({file.key, GetPathInMount(file, *node)});
   }
   return held_files;
 }

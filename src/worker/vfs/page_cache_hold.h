@@ -16,6 +16,9 @@ struct HeldFile {
   std::string path;  // Relative to the mount's root.
 };
 
+// Returns a path from the mount's root to `file`, whose node is `node`.
+std::string GetPathInMount(const CachedFile& file, const Node& node);
+
 // Returns at most `max_count` files whose cached pages are worth keeping, the largest first.
 std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count);
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "worker/vfs/mount_context.h"
-#include "worker/vfs/page_cache_hold.h"
+#include "worker/vfs/use_watches.h"
 
 namespace zenith {
 
@@ -22,24 +22,17 @@ class UsedFileRenewer {
   // Renews the used files and removes all watches, each of which keeps an inode in the kernel.
   // Returns false if no round was running.
   bool EndRound();
-  // Watches `files` below `mount_root`, up to a quarter of the user's limit. Call EndRound first.
-  // See RunWithFilesHeld for `holder_pid`.
+  // Call EndRound first. See UseWatches::AddWatches.
   Status BeginRound(const StatusOr<FileDescriptor>& mount_root, std::vector<HeldFile> files,
                     std::atomic<pid_t>& holder_pid);
 
  private:
-  struct Watch {
-    NodeKey key;
-    int id = 0;
-  };
-
   // Returns the bytes that the disk cache has copied.
   uint64_t RenewFile(const NodeKey& key, uint64_t max_bytes) const;
 
   MountContext& context_;
   std::atomic<uint64_t> round_start_bytes_ = 0;  // Of DiskCacheUsage::written_bytes.
-  FileDescriptor watcher_;
-  std::vector<Watch> watches_;
+  UseWatches watches_;
 };
 
 }  // namespace zenith

@@ -1,0 +1,109 @@
+#include "grid/site_summary.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace zenith {
+namespace {
+
+constexpr int64_t kMinSilenceSeconds = 60;
+constexpr uint64_t kMissedReportsPerSilence = 6;
+
+bool IsSilent(const ProxyRecord& proxy, int64_t now) {
+  const uint64_t timeout_seconds = kMissedReportsPerSilence * proxy.status.interval_ms / 1000;
+  return now - proxy.report_unix_seconds >
+         std::max(kMinSilenceSeconds, static_cast<int64_t>(timeout_seconds));
+}
+
+std::vector<PushReport> CombinePushes(const std::vector<const ProxyStatus*>& statuses) {
+  std::vector<PushReport> pushes;
+  absl::flat_hash_map<std::string_view, size_t> indexes_by_release;
+  for (const ProxyStatus* status : statuses) {
+    for (const PushReport& push : status->pushes) {
+      const auto [found, is_new] = indexes_by_release.try_emplace(push.release, pushes.size());
+      PushReport& sum =
+          is_new ? pushes.emplace_back(PushReport{push.release}) : pushes[found->second];
+      sum.state = std::max(sum.state, push.state);
+      sum.cached_bytes += push.cached_bytes;
+      sum.total_bytes += push.total_bytes;
+    }
+  }
+  return pushes;
+}
+
+void AddStatus(const ProxyStatus& status, SiteSummary& summary) {
+  summary.revision = std::min(summary.revision, status.revision);
+  if (status.worker_count > 0) {
+    summary.min_job_revision =
+        std::min(summary.min_job_revision.value_or(UINT64_MAX), status.min_job_revision);
+  }
+  summary.worker_count += status.worker_count;
+  summary.unhealthy_worker_count += status.unhealthy_worker_count;
+  // A worker polls every proxy.
+  summary.unreporting_address_count =
+      std::max(summary.unreporting_address_count, status.unreporting_address_count);
+  summary.counts += status.counts;
+  if (!status.problem.empty())
+    summary.problems.push_back(fmt::format("proxy {}: {}", status.name, status.problem));
+  if (!status.worker_problem.empty())
+    summary.problems.push_back("a worker: " + status.worker_problem);
+}
+
+SiteSummary SummarizeSite(const std::string& name, const SiteRecord& site, int64_t now) {
+  SiteSummary summary{.name = name,
+                      .revision = UINT64_MAX,
+                      .proxy_count = site.proxies.size(),
+                      .usage_begin_unix_seconds = site.usage_begin_unix_seconds,
+                      .usage_end_unix_seconds = site.usage_end_unix_seconds};
+  const ProxyRecord* latest = &site.proxies.begin()->second;
+  std::vector<const ProxyStatus*> statuses;
+  for (const auto& [proxy_name, proxy] : site.proxies) {
+    if (proxy.report_unix_seconds > latest->report_unix_seconds) latest = &proxy;
+    if (!IsSilent(proxy, now)) statuses.push_back(&proxy.status);
+  }
+  summary.report_age_seconds = now - latest->report_unix_seconds;
+  summary.silent_proxy_count = site.proxies.size() - statuses.size();
+  summary.is_silent = statuses.empty();
+  if (summary.is_silent) statuses.push_back(&latest->status);
+  for (const ProxyStatus* status : statuses) AddStatus(*status, summary);
+  summary.pushes = CombinePushes(statuses);
+  return summary;
+}
+
+}  // namespace
+
+std::string_view SiteSummary::GetState(uint64_t newest_revision) const {
+  if (is_silent) return "silent";
+  return revision < newest_revision ? "behind" : "current";
+}
+
+std::vector<SiteSummary> SummarizeSites(const GridState& state) {
+  std::vector<SiteSummary> summaries;
+  summaries.reserve(state.sites.size());
+  for (const auto& [name, site] : state.sites)
+    summaries.push_back(SummarizeSite(name, site, state.unix_seconds));
+  return summaries;
+}
+
+std::string FormatStartBucket(std::optional<size_t> bucket) {
+  if (!bucket) return "-";
+  if (*bucket == kStartBucketSeconds.size())
+    return fmt::format(">{:g}s", kStartBucketSeconds.back());
+  return fmt::format("<{:g}s", kStartBucketSeconds.at(*bucket));
+}
+
+std::string FormatAge(int64_t seconds) {
+  for (const auto& [unit_seconds, suffix] : {std::pair(86'400, 'd'), {3600, 'h'}, {60, 'm'}}) {
+    if (seconds >= int64_t{2} * unit_seconds)
+      return fmt::format("{}{}", seconds / unit_seconds, suffix);
+  }
+  return fmt::format("{}s", seconds);
+}
+
+std::string FormatDate(int64_t unix_seconds) {
+  const std::string time = FormatUnixTime(unix_seconds);
+  return time.substr(0, time.find('T'));
+}
+
+}  // namespace zenith

@@ -1,0 +1,91 @@
+#include "worker/daemon/worker_reporter.h"
+
+#include "base/signing.h"
+
+namespace zenith {
+namespace {
+
+constexpr std::chrono::seconds kReportTimeout{10};
+constexpr std::chrono::seconds kFinalReportTimeout{2};
+
+}  // namespace
+
+WorkerReporter::WorkerReporter(MountContext* context,
+                               std::function<void(WorkerReport&)> describe_mount)
+    : context_(*context),
+      fetcher_(context->client().GetReportFetcher()),
+      describe_mount_(std::move(describe_mount)),
+      worker_id_(Hash::FromBytes(GenerateRandomBytes(Hash::kSize)).GetPrefix()) {}
+
+std::optional<Duration> WorkerReporter::GetInterval() const {
+  const uint64_t interval_ms = fetcher_ != nullptr ? fetcher_->sources().GetReportIntervalMs() : 0;
+  if (interval_ms == 0) return std::nullopt;
+  return std::chrono::milliseconds(std::clamp<uint64_t>(interval_ms, 300, 3'600'000));
+}
+
+void WorkerReporter::SendReportIfDue() {
+  const std::optional<Duration> interval = GetInterval();
+  if (!interval) return;
+  const MonotonicTime now = GetMonotonicTime();
+  MutexLock lock(mutex_);
+  // The mounts of a storm spread their reports over the interval.
+  if (!due_time_) due_time_ = now + Duration(worker_id_ % interval->count());
+  if (now < *due_time_ || active_report_count_ > 0) return;
+  due_time_ = now + *interval;
+  lock.unlock();
+  SendReport();
+}
+
+void WorkerReporter::SendFinalReport() {
+  if (!GetInterval()) return;
+  MutexLock lock(mutex_);
+  is_final_ = true;
+  lock.unlock();
+  SendReport();
+  lock.lock();
+  report_finished_.wait_for(lock, kFinalReportTimeout, [this] {
+    mutex_.AssumeHeld();
+    return active_report_count_ == 0;
+  });
+}
+
+void WorkerReporter::SendReport() {
+  WorkerReport report{.worker_id = worker_id_, .uses = context_.jobs().TakeUses(kMaxUsesPerReport)};
+  describe_mount_(report);
+  MutexLock lock(mutex_);
+  ++active_report_count_;
+  report.is_final = is_final_;
+  const JobCounts totals{context_.client().GetIoErrorCount(),
+                         fetcher_->GetStatistics().failed_request_count};
+  report.counts = context_.jobs().TakeStarts(is_final_);
+  report.counts.io_error_count = totals.io_error_count - taken_totals_.io_error_count;
+  report.counts.failed_request_count =
+      totals.failed_request_count - taken_totals_.failed_request_count;
+  report.counts += std::exchange(unsent_counts_, {});
+  taken_totals_ = totals;
+  lock.unlock();
+  HttpClientRequest request{.method = "POST",
+                            .url = std::string(kWorkerReportUrlPath),
+                            .body = EncodeWorkerReport(report, GetUnixSeconds()),
+                            .max_response_bytes = kKiB,
+                            .total_timeout = kReportTimeout};
+  fetcher_->SendRequest(std::move(request),
+                        [this, report](const StatusOr<HttpClientResponse>& response) {
+                          FinishReport(report, response.ok() && response->status == 202);
+                        });
+}
+
+void WorkerReporter::FinishReport(const WorkerReport& report, bool is_accepted) {
+  if (!is_accepted) {
+    for (const auto& [key, use] : report.uses) context_.jobs().RecordUse(key, use.unix_seconds);
+  }
+  const bool has_backlog = is_accepted && report.uses.size() == kMaxUsesPerReport;
+  if (has_backlog && report.is_final) SendReport();
+  const MutexLock lock(mutex_);
+  if (has_backlog) due_time_ = GetMonotonicTime();
+  if (!is_accepted) unsent_counts_ += report.counts;
+  --active_report_count_;
+  report_finished_.notify_all();
+}
+
+}  // namespace zenith

@@ -1,0 +1,66 @@
+#include "worker/vfs/warm_use_finder.h"
+
+#include "base/metrics.h"
+
+namespace zenith {
+namespace {
+
+// Their events fit into inotify's default queue.
+constexpr size_t kMaxWatchCount = 8000;
+
+// Undoes GetPathInMount.
+std::string_view GetPathInTree(std::string_view path) {
+  if (!path.starts_with(kRevisionsDirectoryPath)) return path;
+  return path.substr(path.find('/', kRevisionsDirectoryPath.size() + 1) + 1);
+}
+
+}  // namespace
+
+WarmUseFinder::WarmUseFinder(MountContext* context) : context_(*context) {
+  if (context_.table().ListCachedFiles().empty()) page_counts_.emplace();
+}
+
+std::vector<HeldFile> WarmUseFinder::EndRound() {
+  const MutexLock lock(mutex_);
+  const int64_t now = GetUnixSeconds();
+  for (const HeldFile& file : watches_.RemoveWatches())
+    context_.jobs().RecordUse(GetUsageKey(GetPathInTree(file.path)), now);
+
+  std::vector<CachedFile> cached_files = context_.table().ListCachedFiles();
+  std::ranges::sort(cached_files, std::greater(), &CachedFile::page_count);
+  absl::flat_hash_map<std::string, uint64_t> page_counts;
+  absl::flat_hash_map<std::string, size_t> file_counts;
+  // By the rank of the file's size within its key, so that every key gets its share of the watches.
+  std::multimap<size_t, HeldFile> ranked_files;
+  for (const CachedFile& file : cached_files) {
+    const std::optional<Node> node = context_.table().GetNodeByKey(file.key);
+    if (!node || IsReservedPath(node->path)) continue;
+    const std::string key(GetUsageKey(node->path));
+    page_counts[key] += file.page_count;
+    const size_t rank = file_counts[key]++;
+    if (ranked_files.size() == kMaxWatchCount) {
+      if (rank >= ranked_files.rbegin()->first) continue;
+      ranked_files.erase(std::prev(ranked_files.end()));
+    }
+    ranked_files.emplace(rank, HeldFile{file.key, GetPathInMount(file, *node)});
+  }
+  for (const auto& [key, page_count] : page_counts) {
+    if (page_counts_ && page_count > (*page_counts_)[key]) context_.jobs().RecordUse(key, now);
+  }
+  page_counts_ = std::move(page_counts);
+  std::vector<HeldFile> files;
+  for (auto& [rank, file] : ranked_files) files.push_back(std::move(file));
+  return files;
+}
+
+Status WarmUseFinder::BeginRound(const StatusOr<FileDescriptor>& mount_root,
+                                 std::vector<HeldFile> files, std::atomic<pid_t>& holder_pid) {
+  static Gauge& gauge =
+      GetGauge("zenith_mount_usage_watches", "Cached files whose next use the site will report.");
+  const MutexLock lock(mutex_);
+  const StatusOr<size_t> count = watches_.AddWatches(mount_root, std::move(files), holder_pid);
+  gauge.Set(static_cast<double>(count.value_or(0)));
+  return count.status();
+}
+
+}  // namespace zenith

@@ -1,0 +1,233 @@
+"""zenith sites and zenith usage."""
+
+import contextlib
+import json
+import signal
+import subprocess
+import urllib.error
+import urllib.request
+
+import pytest
+
+from harness import Cluster, run_zenith, wait_until
+from harness.processes import TIMEOUT_SECONDS, ZENITH_BINARY
+from harness.replication import start_group
+from harness.repositories import (
+    destroy_disk, find_largest_object, generate_release, wait_until_ready,
+)
+from harness.traces import list_reads, post_report
+
+RELEASE = {"bin/tool": "tool", "lib/core": "core"}
+HOSTILE_NAME = "<script>alert(\"Zürich\")</script> & '\\"
+
+
+def start_site(cluster, name, **options):
+    return cluster.start_proxy("--site", name, "--report-interval=50ms", **options)
+
+
+def run_sites(cluster, *options, server=None, **run_options):
+    url = (server or cluster.origin).url
+    return run_zenith("sites", url, "--trust", cluster.trust_key, *options, **run_options)
+
+
+def wait_for_site(cluster, name, condition=bool, server=None):
+    def find_site():
+        result = run_sites(cluster, "--json", server=server, expected_exit_code=None)
+        sites = json.loads(result.stdout or "{}").get("sites", [])
+        return next((site for site in sites if site["name"] == name and condition(site)), None)
+
+    return wait_until(find_site, f"a report of {name}")
+
+
+def get_usage(cluster, *options):
+    """Returns None if the command fails."""
+    result = run_zenith("usage", cluster.origin.url, "--trust", cluster.trust_key, "--json",
+                        *options, expected_exit_code=None)
+    return json.loads(result.stdout or "null")
+
+
+def wait_for_unused(cluster, expected_paths, action=lambda: None):
+    def has_expected_paths():
+        action()
+        usage = get_usage(cluster, "--unused=180d")
+        return usage and [release["path"] for release in usage["releases"]] == expected_paths
+
+    wait_until(has_expected_paths, f"the unused releases {expected_paths}")
+
+
+def publish_releases(cluster, count):
+    for index in range(1, count + 1):
+        cluster.publish({name: f"{text} {index}" for name, text in RELEASE.items()},
+                        f"app/v{index}")
+
+
+def post_bytes(url, body):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        return opener.open(url, body, timeout=TIMEOUT_SECONDS).status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+@pytest.mark.sanitizers
+def test_sites_lists_workers_errors_pushes_and_job_starts(cluster):
+    cluster.start_origin(replica_count=1)
+    publish_releases(cluster, 2)
+    proxies = [start_site(cluster, HOSTILE_NAME, allowed=cluster.replicas) for _ in range(2)]
+    cluster.start_proxy()
+    mounts = [cluster.start_mount("--no-prefetch", proxies=proxies) for _ in range(2)]
+    post_report(cluster.replicas[0], list_reads("app/v1", {"bin/tool": b"tool 1"}), proxies[0])
+    run_sites(cluster, "--wait", "--pushed=/app/v1/", "--site", HOSTILE_NAME)
+    site = wait_for_site(cluster, HOSTILE_NAME, lambda site: site["workers"] == 2
+                         and len(site["proxies"]) == 2, server=cluster.replicas[0])
+    assert (site["revision"], site["min_job_revision"], site["io_errors"]) == (2, 2, 0)
+    assert "/app/v1" in [push["release"] for push in site["pushes"]]
+    output = run_zenith("sites", mounts[0].path).stdout
+    assert "/app/v" in output and len([line for line in output.splitlines() if line[0] != " "]) == 2
+
+    mounts[0].wait_for_revision(cluster.publish(generate_release(1), "lost")["revision"])
+    for server in (cluster.origin, *cluster.replicas):
+        find_largest_object(server).unlink()
+    for proxy in proxies:
+        proxy.send_signal(signal.SIGSTOP)
+    with subprocess.Popen("cat $(find lost -type f) >/dev/null", shell=True,
+                          cwd=mounts[0].path) as job:
+        wait_until(lambda: mounts[0].get_metric("zenith_mount_job_wait_seconds_total") > 0)
+        for proxy in proxies:
+            proxy.send_signal(signal.SIGCONT)
+    assert job.returncode == 1
+    wait_for_site(cluster, HOSTILE_NAME,
+                  lambda site: site["io_errors"] > 0 and site["job_starts"]["count"] > 0)
+
+
+def test_wait_ends_only_once_every_site_has_the_tag(cluster):
+    cluster.start_origin()
+    publish_releases(cluster, 1)
+
+    def wait_for_timeout(expected, *options):
+        """The short timeout also limits each request, whose failure gives another error."""
+        return wait_until(lambda: expected in (error := run_sites(
+            cluster, "--wait", "--timeout=1s", *options, expected_exit_code=1).stderr) and error)
+
+    wait_for_timeout("no site reports")
+    start_site(cluster, "fast")
+    slow_proxy = start_site(cluster, "slow")
+    wait_for_site(cluster, "slow")
+    slow_proxy.stop()
+    cluster.run_publisher_command("tag", "stable", "1")
+    run_sites(cluster, "--wait", "--tag=stable", "--site=fast")
+    assert '"fast"' not in wait_for_timeout('"slow" has revision 1', "--tag=stable")
+    command = [ZENITH_BINARY, "sites", cluster.origin.url, "--trust", cluster.trust_key, "--wait",
+               "--tag=later", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as waiter:
+        cluster.publish(RELEASE, "app/v2", "--tag=later")
+        slow_proxy.start()
+        result = json.loads(waiter.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert result["arrived"] and [site["revision"] for site in result["sites"]] == [3, 3]
+
+
+@pytest.mark.sanitizers
+def test_usage_has_cold_reads_short_mounts_and_traces(cluster):
+    cluster.start_origin()
+    publish_releases(cluster, 5)
+    assert get_usage(cluster) is None
+    proxy = start_site(cluster, "site")
+    mount = cluster.start_mount("--no-prefetch")  # A preloaded file counts as used.
+    silent_mount = cluster.start_mount("--no-trace-reports")
+    (silent_mount.path / "app/v4/bin/tool").read_text()
+    subprocess.check_output(["find", mount.path / "app", "-ls"])
+    (mount.path / "app/v1/bin/tool").read_text()
+    post_report(cluster.origin, list_reads("app/v2", {"bin/tool": b"tool 2"}), proxy)
+    wait_for_unused(cluster, ["/app/v3", "/app/v4", "/app/v5"])
+    slow_proxy = cluster.start_proxy("--site=other", "--report-interval=10m")
+    short_mount = cluster.start_mount("--no-prefetch", proxies=[slow_proxy])
+    (short_mount.path / "app/v3/lib/core").read_text()
+    short_mount.stop()
+    # Each revision makes the proxy report.
+    wait_for_unused(cluster, ["/app/v4", "/app/v5"], action=lambda: cluster.run_publisher_command(
+        "tag", f"after-{cluster.origin.get_revision()}"))
+
+    wait_until(lambda: get_usage(cluster)["coverage"][1]["from"])
+    usage = get_usage(cluster, "app", "--unused=180d")
+    assert [(site["site"], site["covers_period"]) for site in usage["coverage"]] == [
+        ("other", False), ("site", False)]
+    assert [release["last_site"] for release in get_usage(cluster)["releases"]] == [
+        "site", "site", "other", None, None]
+    output = run_zenith("usage", mount.path, "--unused=180d").stdout
+    assert "/app/v5" in output and "/app/v1" not in output and "0 of 2 sites cover" in output
+
+
+def test_usage_has_reads_that_the_page_cache_answers(cluster):
+    cluster.start_origin()
+    publish_releases(cluster, 2)
+    proxy = start_site(cluster, "site")
+    mount = cluster.start_mount("--no-prefetch")
+
+    def read_pinned(version):
+        run_zenith("run", mount.path, "--", "cat", mount.path / f"app/v{version}/lib/core")
+
+    read_pinned(1)
+    read_pinned(2)
+    wait_until(lambda: mount.get_metric("zenith_mount_usage_watches") == 2)
+
+    def forget_uses():
+        for server in (proxy, cluster.origin):
+            server.stop()
+        (proxy.directory / "site-reports").unlink()
+        (cluster.origin.directory / "state/sites").unlink(missing_ok=True)
+        for server in (cluster.origin, proxy):
+            server.start()
+        wait_for_site(cluster, "site", lambda site: site["workers"] == 1)
+        return len(get_usage(cluster, "--unused=180d")["releases"]) == 2
+
+    wait_until(forget_uses)
+    read_count = mount.get_metric('zenith_mount_requests_total{operation="read"}')
+    wait_until(lambda: read_pinned(2) or "/app/v2" not in [
+        release["path"] for release in get_usage(cluster, "--unused=180d")["releases"]])
+    assert mount.get_metric('zenith_mount_requests_total{operation="read"}') == read_count
+
+
+def test_reports_survive_restarts_and_refill_a_recovered_origin(cluster):
+    replicas = start_group(cluster, 2)
+    publish_releases(cluster, 2)
+    mirror = cluster.start_replica(upstreams=replicas)
+    proxy = start_site(cluster, "site", allowed=[mirror])
+    mount = cluster.start_mount("--no-prefetch", sources=[mirror])
+    (mount.path / "app/v1/bin/tool").read_text()
+    wait_for_unused(cluster, ["/app/v2"])
+    mount.stop()
+    proxy.stop()
+    cluster.origin.restart()
+    wait_for_unused(cluster, ["/app/v2"])
+    destroy_disk(cluster.origin)
+    assert "reaches no origin" in run_sites(cluster, server=mirror, expected_exit_code=1).stderr
+    proxy.start()
+    wait_until_ready(cluster.origin.start())
+    wait_for_unused(cluster, ["/app/v2"])
+
+
+def test_each_repository_of_a_proxy_gets_only_its_own_reports(cluster, tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "other")) as other:
+        for repository in (cluster, other):
+            repository.start_origin()
+            publish_releases(repository, 2)
+        proxy = start_site(cluster, "site", allowed=[cluster.origin, other.origin])
+        for repository, version in ((cluster, "v1"), (other, "v2")):
+            mount = repository.start_mount("--no-prefetch", proxies=[proxy])
+            (mount.path / "app" / version / "bin/tool").read_text()
+        wait_for_unused(cluster, ["/app/v2"])
+        wait_for_unused(other, ["/app/v1"])
+
+
+def test_bad_input_is_refused(cluster):
+    cluster.start_origin(replica_count=1)
+    for server in (cluster.origin, *cluster.replicas):
+        assert post_bytes(server.url + "/sites", b"x" * (2 << 20)) == 413
+        wait_until(lambda: post_bytes(server.url + "/sites", b"ZGS1 junk") == 400)
+    for name in ("", "a\nb", "x" * 129):
+        run_zenith("proxy", cluster.directory / "cache", "--allow", cluster.origin.url,
+                   f"--site={name}", expected_exit_code=2)
+    assert "need --wait" in run_sites(cluster, "--tag=v1", expected_exit_code=2).stderr
+    assert "has not reported" in run_sites(cluster, "--site=typo", expected_exit_code=1).stderr
+    assert "is no directory" in run_zenith("usage", cluster.origin.url, "absent", "--trust",
+                                           cluster.trust_key, expected_exit_code=1).stderr
