@@ -103,8 +103,9 @@ StatusOr<uint64_t> ParseTagEntry(const Entry& entry) {
 
 TagHistory ParseTagHistory(const Entry& link) {
   std::vector<std::string_view> fields = SplitText(link.symlink_target, ',');
-  fields.resize(2);
-  return {ParseUint64(fields[0]).value_or(0), ParseUint64(fields[1]).value_or(0)};
+  fields.resize(4);
+  const auto parse_field = [&](size_t index) { return ParseUint64(fields[index]).value_or(0); };
+  return {parse_field(0), parse_field(1), parse_field(2), parse_field(3)};
 }
 
 }  // namespace
@@ -353,8 +354,10 @@ Status RevisionIndex::SetTagOwner(const ObjectWriter& writer, const std::string&
 
 Status RevisionIndex::SetTagHistory(const ObjectWriter& writer, const std::string& name,
                                     const TagHistory& history) {
-  const Entry link =
-      MakeSymlinkEntry(name, fmt::format("{},{}", history.changed_by, history.highest_revision));
+  std::string target = fmt::format("{},{}", history.changed_by, history.highest_revision);
+  if (history.expiry_run_time_ms > 0)
+    target += fmt::format(",{},{}", history.expiry_run_time_ms, history.expiring_revision);
+  const Entry link = MakeSymlinkEntry(name, target);
   ZENITH_ASSIGN_OR_RETURN(
       root_,
       TreeEditor(*reader_, writer, {}).Put(root_, TreePath{kTagHistoryDirectory, name}, link));

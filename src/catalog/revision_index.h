@@ -33,10 +33,19 @@ struct RevisionRecord {
   std::string operations_digest;
 };
 
-// The past of a tag name. Both numbers are 0 if no origin after 0.4.0 has changed the tag.
+// The past of a tag name. All numbers are 0 if no origin after 0.4.0 has changed the tag.
 struct TagHistory {
-  uint64_t changed_by = 0;        // The latest revision that created, moved or removed the tag.
+  uint64_t changed_by = 0;        // The latest revision that changed the tag or its expiry.
   uint64_t highest_revision = 0;  // The highest revision that the tag has named.
+  // If not 0, the origin's run time at which the tag expires, provided that it still names
+  // `expiring_revision`: an origin up to 0.4.0 moves a tag without updating its history.
+  uint64_t expiry_run_time_ms = 0;
+  uint64_t expiring_revision = 0;
+
+  // Returns 0 if the tag, which names `revision`, does not expire.
+  uint64_t GetExpiryRunTimeMs(uint64_t revision) const {
+    return revision == expiring_revision ? expiry_run_time_ms : 0;
+  }
 };
 
 // A tag name is a valid file name without control characters that is not a number.

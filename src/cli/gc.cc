@@ -6,6 +6,7 @@
 #include "base/json.h"
 #include "cli/command.h"
 #include "cli/commit_output.h"
+#include "cli/lifetime_option.h"
 #include "cli/record_output.h"
 #include "cli/repository_options.h"
 #include "origin/gc_client.h"
@@ -24,6 +25,7 @@ void PrintJson(const GcResult& result, bool is_dry_run) {
   nlohmann::json value = nlohmann::json::parse(EncodeCollectReport(result.report));
   value["revision"] = result.revision;
   value["expired_revisions"] = result.expired_revisions;
+  value["expired_tags"] = result.expired_tags;
   value["confirmed"] = result.is_confirmed;
   value["dry_run"] = is_dry_run;
   fmt::print("{}\n", SerializeJson(value));
@@ -44,6 +46,8 @@ void PrintTagUsage(const std::vector<TagUsage>& usages) {
 
 void PrintText(const GcResult& result, bool is_dry_run) {
   const CollectReport& report = result.report;
+  for (const std::string& tag : result.expired_tags)
+    fmt::print("{} the expired tag {}\n", is_dry_run ? "would remove" : "removed", Quote(tag));
   fmt::print("{} {} revisions; the current one is {}\n", is_dry_run ? "would expire" : "expired",
              result.expired_revisions.size(), result.revision);
   fmt::print("{} {} objects, {}\n", is_dry_run ? "would remove" : "removed", report.removed_objects,
@@ -75,17 +79,6 @@ StatusOr<int> RunGc(const GcCommandOptions& options) {
   if (result.is_confirmed) return 0;
   fmt::print(stderr, "zenith gc: too few replicas serve revision {} yet\n", result.revision);
   return kExitUnconfirmed;
-}
-
-// Elsewhere a bare number is seconds, but "--keep 14" must not expire what 14 days would keep.
-void RequireUnit(Option& option) {
-  option.store = [store = option.store](const std::string& text) {
-    if (text.find_first_not_of("0123456789.") == std::string::npos &&
-        text.find_first_of("123456789") != std::string::npos) {
-      return InvalidArgumentError("{0} needs a unit, such as {0}d or {0}h", text);
-    }
-    return store(text);
-  };
 }
 
 void DefineGcCommand(Command& command) {

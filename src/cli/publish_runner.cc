@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
+#include "cli/lifetime_option.h"
 #include "cli/mount_arguments.h"
 
 namespace zenith {
@@ -243,6 +244,7 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
                   "Also remove PATH, in the same revision");
   command.AddOption("--tag", options.publish.tags, "Tag the new revision").SetValueName("NAME");
   command.AddFlag("--move-tag", options.publish.move_tags, "Let --tag move an existing tag");
+  AddTagLifetimeOption(command, options.publish.tag_lifetime_ms);
   FilterOptions& filter = options.publish.filter;
   command
       .AddOption("--exclude", filter.exclude_patterns,

@@ -2,6 +2,7 @@
 
 #include "cli/browse_options.h"
 #include "cli/commit_output.h"
+#include "cli/lifetime_option.h"
 #include "cli/record_output.h"
 #include "publish/applied_record.h"
 
@@ -16,6 +17,7 @@ struct TagOptions {
   bool move = false;
   bool force = false;
   bool move_back = false;
+  uint64_t lifetime_ms = 0;
 };
 
 Status ListTags(const TagOptions& options) {
@@ -25,12 +27,22 @@ Status ListTags(const TagOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(browse));
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  ZENITH_ASSIGN_OR_RETURN(const auto newest_records, index.ListRevisions(1));
   RecordPrinter printer(options.commit.json);
   for (const auto& [name, revision] : tags) {
-    ZENITH_RETURN_IF_ERROR(
-        options.commit.json
-            ? printer.PrintJson({{"name", name}, {"revision", revision}})
-            : printer.PrintLine(fmt::format("{:<6} {}", revision, QuoteIfNeeded(name))));
+    nlohmann::json record = {{"name", name}, {"revision", revision}};
+    std::string line = fmt::format("{:<6} {}", revision, QuoteIfNeeded(name));
+    ZENITH_ASSIGN_OR_RETURN(const TagHistory history, index.GetTagHistory(name));
+    const uint64_t expiry_ms = history.GetExpiryRunTimeMs(revision);
+    if (expiry_ms > 0 && !newest_records.empty()) {
+      const RevisionRecord& newest = newest_records.back();
+      const int64_t unix_seconds =
+          newest.publish_unix_seconds + static_cast<int64_t>(expiry_ms - newest.run_time_ms) / 1000;
+      record["expires"] = FormatUnixTime(unix_seconds);
+      line += fmt::format("  (expires {})", FormatUnixTime(unix_seconds));
+    }
+    ZENITH_RETURN_IF_ERROR(options.commit.json ? printer.PrintJson(record)
+                                               : printer.PrintLine(line));
   }
   return printer.Finish();
 }
@@ -41,6 +53,9 @@ Status ValidateOptions(const TagOptions& options) {
   if (options.name.empty() ? !can_list || options.remove : options.commit.key_path.empty()) {
     return InvalidArgumentError(
         "give NAME and --key to change a tag, or --trust or a mount point to list the tags");
+  }
+  if (options.lifetime_ms > 0 && (options.remove || options.name.empty())) {
+    return InvalidArgumentError("--tag-lifetime needs NAME, and excludes --delete");
   }
   if (options.remove && !options.revision.empty()) {
     return InvalidArgumentError("--delete takes one NAME and no REVISION");
@@ -85,6 +100,7 @@ StatusOr<int> RunTag(const TagOptions& options) {
   Operation operation = Operation::MakeSetTag(options.name, revision,
                                               options.move || options.force || options.move_back);
   operation.may_move_back = options.move_back;
+  operation.tag_lifetime_ms = options.lifetime_ms;
   return CommitAndPrint(*origin,
                         {options.remove ? Operation::MakeRemoveTag(options.name) : operation},
                         options.commit.json);
@@ -106,6 +122,7 @@ const CommandRegistration kRegistration(
       command.AddFlag("-f,--force", options->force, "The same as --move-tag");
       command.AddFlag("--move-back", options->move_back,
                       "Move it even to an older one; mounts that follow it then refuse new jobs");
+      AddTagLifetimeOption(command, options->lifetime_ms);
       command.AddExample("zenith tag http://origin:8000 stable 41 --key publisher.key");
       command.AddExample(
           "zenith tag http://origin:8000 production canary --move-tag --key publisher.key");

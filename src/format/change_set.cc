@@ -12,6 +12,9 @@ constexpr size_t kMaxDescriptionBytes = 800;
 constexpr size_t kMaxExpiredRevisionCount = size_t{1} << 20;
 // The value of the field `overwrite` that also encodes `may_move_back`.
 constexpr uint64_t kMoveBackMode = 2;
+// Added to that field if `tag_lifetime_ms` follows.
+constexpr uint64_t kTagLifetimeFlag = 4;
+constexpr uint64_t kMaxTagLifetimeMs = uint64_t{1} << 62;
 
 Operation MakeOperation(Type type, TreePath path = {}) {
   Operation operation;
@@ -30,7 +33,9 @@ void WriteOperation(ByteWriter& writer, const Operation& operation) {
   if (operation.type == Type::kCopy) WriteTreePath(writer, operation.source_path);
   if (HasTagField(operation.type)) writer.WriteString(operation.tag);
   if (HasRevisionFields(operation.type)) {
-    writer.WriteVarint(operation.may_move_back ? kMoveBackMode : uint64_t{operation.overwrite});
+    const uint64_t mode = operation.may_move_back ? kMoveBackMode : uint64_t{operation.overwrite};
+    writer.WriteVarint(operation.tag_lifetime_ms > 0 ? mode + kTagLifetimeFlag : mode);
+    if (operation.tag_lifetime_ms > 0) writer.WriteVarint(operation.tag_lifetime_ms);
     writer.WriteVarint(operation.revision ? 1 : 0);
     if (operation.revision) writer.WriteVarint(*operation.revision);
   }
@@ -51,7 +56,14 @@ Operation ReadOperation(ByteReader& reader) {
   if (operation.type == Type::kCopy) operation.source_path = ReadTreePath(reader);
   if (HasTagField(operation.type)) operation.tag = reader.ReadString(kMaxNameBytes);
   if (HasRevisionFields(operation.type)) {
-    const uint64_t mode = reader.ReadVarint(operation.type == Type::kSetTag ? kMoveBackMode : 1);
+    uint64_t mode =
+        reader.ReadVarint(operation.type == Type::kSetTag ? kMoveBackMode + kTagLifetimeFlag : 1);
+    if (mode >= kTagLifetimeFlag) {
+      mode -= kTagLifetimeFlag;
+      operation.tag_lifetime_ms = reader.ReadVarint(kMaxTagLifetimeMs);
+      if (operation.tag_lifetime_ms == 0) reader.Fail();
+    }
+    if (mode > kMoveBackMode) reader.Fail();
     operation.overwrite = mode != 0;
     operation.may_move_back = mode == kMoveBackMode;
     if (ReadBool(reader)) operation.revision = reader.ReadVarint();

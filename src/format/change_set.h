@@ -77,6 +77,8 @@ struct Operation {
   bool overwrite = true;
   // Whether kSetTag, with `overwrite`, may move the tag to an older revision.
   bool may_move_back = false;
+  // The origin's run time after which `zenith gc` removes the tag of a kSetTag, or 0 for none.
+  uint64_t tag_lifetime_ms = 0;
   std::string key_list;
   std::vector<uint64_t> expired_revisions;
   std::string message;  // Without NUL.

@@ -43,8 +43,35 @@ StatusOr<CollectReport> CollectOnReplica(HttpClient& http, const std::string& ur
   return DecodeCollectReport(report);
 }
 
+// Their revisions stay for the retention period. A concurrent change of such a tag is a conflict.
+Status RemoveExpiredTags(const GcOptions& options, const PrivateKey& key, GcResult& result) {
+  ZENITH_ASSIGN_OR_RETURN(const auto client, OriginClient::Begin(options.client, key));
+  const Manifest& manifest = client->base_manifest();
+  // An origin that does not report this sets no expiry either.
+  const uint64_t head_age_ms = client->FetchHeadAgeMilliseconds().value_or(0);
+  const TreeReader reader([&](const ObjectRef& object) { return client->GetObject(object); });
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(manifest.revision));
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  std::vector<Operation> operations;
+  for (const auto& [name, revision] : tags) {
+    ZENITH_ASSIGN_OR_RETURN(const TagHistory history, index.GetTagHistory(name));
+    const uint64_t expiry_ms = history.GetExpiryRunTimeMs(revision);
+    if (!record || expiry_ms == 0 || expiry_ms > record->run_time_ms + head_age_ms) continue;
+    result.expired_tags.push_back(name);
+    operations.push_back(Operation::MakeRemoveTag(name));
+    if (operations.size() == kMaxOperationCount) break;  // The next run continues.
+  }
+  if (operations.empty() || options.client.dry_run) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, client->Commit(operations));
+  result.is_confirmed = reply.state == CommitReply::State::kConfirmed;
+  return OkStatus();
+}
+
 StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& key,
                                   bool may_expire) {
+  GcResult result;
+  if (may_expire) ZENITH_RETURN_IF_ERROR(RemoveExpiredTags(options, key, result));
   ZENITH_ASSIGN_OR_RETURN(const auto client, OriginClient::Begin(options.client, key));
   const Manifest& manifest = client->base_manifest();
   const StatusOr<uint64_t> head_age_ms = client->FetchHeadAgeMilliseconds();
@@ -54,7 +81,6 @@ StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& ke
   ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
 
-  GcResult result;
   result.revision = manifest.revision;
   if (!head_age_ms.ok() && options.retention_period != Duration::zero()) {
     result.warning =

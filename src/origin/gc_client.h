@@ -1,4 +1,4 @@
-// What `zenith gc` does: expire old revisions at an origin, and have a node delete what is
+// What `zenith gc` does: expire tags and old revisions at an origin, and have a node delete what is
 // unreachable.
 #pragma once
 
@@ -25,6 +25,7 @@ struct GcOptions {
 struct GcResult {
   uint64_t revision = 0;  // The node's revision afterwards.
   std::vector<uint64_t> expired_revisions;
+  std::vector<std::string> expired_tags;
   bool is_confirmed = true;  // False if too few replicas serve the revision that expired them.
   std::string warning;       // Why no revision could expire.
   CollectReport report;

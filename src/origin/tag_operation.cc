@@ -9,13 +9,23 @@ struct TagChange {
   std::optional<uint64_t> old_revision;  // Unset if the tag is absent.
   std::optional<uint64_t> new_revision;  // Unset for a removal.
   TagHistory history;
+  bool changes_expiry = false;  // Of a tag that keeps its revision.
+
+  bool HasEffect() const { return new_revision != old_revision || changes_expiry; }
 };
+
+// Without `overwrite`, a repeated command leaves a running lifetime as it is.
+bool ChangesExpiry(const Operation& operation, const TagChange& change) {
+  if (!change.old_revision || change.new_revision != change.old_revision) return false;
+  const bool has_expiry = change.history.GetExpiryRunTimeMs(*change.old_revision) > 0;
+  return operation.tag_lifetime_ms > 0 ? operation.overwrite || !has_expiry : has_expiry;
+}
 
 Status CheckForConflict(const RevisionRequest& request, const std::string& tag,
                         const TagChange& change) {
   const uint64_t changed_by = change.history.changed_by;
   if (changed_by <= request.start_revision || changed_by == request.revision ||
-      change.new_revision == change.old_revision) {
+      !change.HasEffect()) {
     return OkStatus();
   }
   return AbortedError(
@@ -33,10 +43,11 @@ StatusOr<std::string> AuthorizeChange(const RevisionIndex& index, uint64_t head_
     return principal.name;
   }
   ZENITH_ASSIGN_OR_RETURN(std::string owner, index.GetTagOwner(operation.tag, head_revision));
-  if (change.old_revision == operation.revision) return owner;
+  if (change.old_revision == operation.revision && !change.changes_expiry) return owner;
   if (!operation.overwrite) {
-    return AlreadyExistsError("tag {} already names revision {}; --move-tag moves it",
-                              Quote(operation.tag), *change.old_revision);
+    return AlreadyExistsError("tag {} already names revision {}; --move-tag {}",
+                              Quote(operation.tag), *change.old_revision,
+                              change.changes_expiry ? "changes its expiry" : "moves it");
   }
   if (owner == principal.name) return owner;
   return PermissionDeniedError(
@@ -73,6 +84,7 @@ Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint6
   if (operation.type == Operation::Type::kSetTag) {
     change.new_revision = operation.revision.value_or(request.revision);
   }
+  change.changes_expiry = ChangesExpiry(operation, change);
   ZENITH_RETURN_IF_ERROR(CheckForConflict(request, tag, change));
   ZENITH_ASSIGN_OR_RETURN(
       const std::string owner,
@@ -80,11 +92,16 @@ Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint6
   if (change.new_revision) ZENITH_RETURN_IF_ERROR(index.GetRevision(*change.new_revision).status());
   ZENITH_RETURN_IF_ERROR(CheckDirection(operation, change));
 
-  if (change.new_revision != change.old_revision) {
-    const uint64_t highest_revision =
-        std::max({change.history.highest_revision, change.old_revision.value_or(0),
-                  change.new_revision.value_or(0)});
-    ZENITH_RETURN_IF_ERROR(index.SetTagHistory(writer, tag, {request.revision, highest_revision}));
+  if (change.HasEffect()) {
+    TagHistory history{request.revision,
+                       std::max({change.history.highest_revision, change.old_revision.value_or(0),
+                                 change.new_revision.value_or(0)})};
+    if (operation.tag_lifetime_ms > 0) {
+      ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(request.revision));
+      history.expiry_run_time_ms = record.run_time_ms + operation.tag_lifetime_ms;
+      history.expiring_revision = change.new_revision.value_or(0);
+    }
+    ZENITH_RETURN_IF_ERROR(index.SetTagHistory(writer, tag, history));
   }
   ZENITH_RETURN_IF_ERROR(index.RecordTagLoss(writer, tag, request.revision));
   if (!change.new_revision) return index.RemoveTag(writer, tag);

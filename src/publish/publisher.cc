@@ -36,6 +36,8 @@ Status ValidatePublishOptions(const PublishOptions& options) {
   if (options.thread_count < 1 || options.thread_count > 256) {
     return InvalidArgumentError("thread count {} is not between 1 and 256", options.thread_count);
   }
+  if (options.tag_lifetime_ms > 0 && options.tags.empty())
+    return InvalidArgumentError("--tag-lifetime needs --tag");
   for (const std::string& tag : options.tags) ZENITH_RETURN_IF_ERROR(ValidateTagName(tag));
   return OkStatus();
 }
@@ -312,6 +314,7 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
       ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges(review.guard));
   for (const std::string& tag : options.tags) {
     operations.push_back(Operation::MakeSetTag(tag, std::nullopt, options.move_tags));
+    operations.back().tag_lifetime_ms = options.tag_lifetime_ms;
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<UploadObject> last_objects, uploader.Finish());
   stats.is_committing = true;

@@ -57,6 +57,7 @@ struct PublishOptions {
 
   std::vector<PathChange> changes;  // Applied in order.
   std::vector<std::string> tags;    // Name the new revision.
+  uint64_t tag_lifetime_ms = 0;     // See Operation.
   bool move_tags = false;           // Whether a tag may exist already.
   bool dry_run = false;             // Must match the OriginClient.
   int thread_count = 1;
