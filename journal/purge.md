@@ -78,11 +78,26 @@ revisions that each copied `include`.
 | Dry run with the scan, one hash set lookup per byte | 8.7 s |
 | The same behind a filter of 2^20 bits | 4.6 s |
 
-By extrapolation, the scan of 14 TB takes 13 core-hours, and the rewrite of 900 million entries most of an hour, during which publishes wait.
-Neither was measured at that size. Walking before the commit lock is taken, and then only the new catalogs, would shorten the wait.
+By extrapolation, the scan of 14 TB takes 13 core-hours, and the rewrite of 900 million entries most of an hour. Neither was measured at that size.
 
 After 30 purges of one pack, a cold mount still needed 3 requests for its first file. A job from before them needed 6 requests and 10 kB more
 for its first read, which followed all 30 relocations.
+
+## Outside the commit lock
+
+The first version walked all catalogs four times under the commit lock, and publishes failed after two minutes of that.
+
+| Option | Verdict |
+|---|---|
+| Answer waiting commits as pending | They would no longer fail, but a rollback would still wait. |
+| Remember the catalogs that touch no affected pack, and rewrite the others under the lock | The time would grow with the number of revisions. |
+| **Keep the walks' and the rewriter's state, and feed them each newer head** | Chosen. Three rounds run without the lock, and a fourth with it. |
+
+A commit in between can use dead bytes of an affected pack, or add the content to a pack that older catalogs use. Only those cases restart the rewrite, and the last
+round would then be as slow as before. A new pack with the content does not, since a nightly build may go on leaking it. A test compares random interleavings with a purge that starts after them.
+
+With 5 million files, three replicas and a one-file publish every 0.5 s, the slowest publish took 5.3, 6.0 and 6.3 s before, and 0.10, 0.13 and 0.21 s after, in alternating runs on a loaded machine.
+Under the lock remain the inventory (8 bytes per object), the file of complete catalogs, and one entry per replaced catalog.
 
 ## Wrong guesses
 

@@ -2,3 +2,21 @@
 
 **Question.** With per-directory traces, watches, block claims and live traces, is the slowest of 40 separate workers within 1.5 times its lower bound when they
 arrive within 60 s, and within 2.5 times when they arrive within 1 s? With 0.4.0 it was 5.2 and 6.7 times. One machine cannot answer that: each worker needs eight cores and 4 GB of page cache.
+
+Virtual machines with 8 cores, Linux 7.3 and untouched memory: two proxies, a LAN of 2 ms, and a WAN of 100 ms and 1 Gbit/s. Traffic passes through tunnels that use the
+machines' cores. The history, of eight workers, lacks the rarest of four variants. Each row is one run, and jobs check every byte.
+
+| Code | Arrivals | p50, s | Slowest, s | Mount's CPU s | Remark |
+|---|---|---|---|---|---|
+| 0.4.0, on other machines | 60 s | 8.8 | 22.1 | 40 | |
+| f5b528cb | 20 s, 8 workers, no history | 26.0 | 32.2 | 53 | 0.4.0 took 53.0 and 67.8 s |
+| f5b528cb | 60 s | 13.7 | 35.3 | 54 | The slowest job had 184 s of steal time, and the next 98 s. The bound's p99 was 8.3 s. |
+| f5b528cb | 1 s | About 19 | About 37 | | Read from the mounts' counters, because the run was ended before it wrote its results |
+
+**The gains on one machine did not carry over.** That benchmark runs one job at a time, and hid three costs:
+
+- A mount served 95,000 to 185,000 requests, nearly all from its own preloader: absent names and listings. On these machines, waking a thread on another core is expensive.
+- Once live traces of other variants existed, a seen variant preloaded their absent names too, and its misses rose from about 50 to up to 650.
+- Jobs of the unseen variant stored up to 6.3 GB of pages for a release of 3.7 GB.
+
+One machine that was too slow to measure its bound held a barrier for 400 s, which cost the other planned storms.

@@ -5,7 +5,15 @@ import json
 import pytest
 
 from harness import run_zenith, wait_until
-from test_tag_moves import assert_conflict, list_tags, tagged_cluster  # noqa: F401 (fixture)
+from test_tag_moves import assert_conflict, list_tags
+
+
+@pytest.fixture
+def tagged_cluster(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": "1"}, "app", "--tag=stable")
+    cluster.publish({"file": "2"}, "app")
+    return cluster
 
 
 def run_gc(cluster, *options):
