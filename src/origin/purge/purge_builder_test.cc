@@ -124,12 +124,11 @@ TEST_F(PurgeBuilderTest, FinishReadsNoUnchangedCatalogAndNoPackAgain) {
 TEST_F(PurgeBuilderTest, APublishIsCommittedWhileThePacksAreRewritten) {
   const std::vector<std::string> blocks = {"kept", "secret", "dead"};
   ASSERT_OK(PublishBlocks("a", blocks, {0, 1}));
-  // Without fingerprints, nothing but the rewrite reads the pack.
-  const std::string pack_path = GetObjectFilePath(ComputeHash("keptsecretdead"));
   ObservedFileSystem file_system;
   std::atomic<bool> is_purging = false;
   file_system.on_open = [&](const std::string& path) {
-    if (path == pack_path && is_purging.exchange(false)) {
+    // Only the purge stores objects, of which the new pack is the first.
+    if (path.find("/state/staging/") != std::string::npos && is_purging.exchange(false)) {
       EXPECT_OK(PublishBlocks("b", blocks, {1, 2}));
     }
   };
@@ -137,7 +136,7 @@ TEST_F(PurgeBuilderTest, APublishIsCommittedWhileThePacksAreRewritten) {
   server_ = OriginServer::Start(file_system, options_).value();
   const auto client = Begin();
   is_purging = true;
-  const Status status = client->Purge(EncodePurgeRequest(MakeRequest(false))).status();
+  const Status status = client->Purge(EncodePurgeRequest(MakeRequest(true))).status();
   server_.reset();
   ASSERT_OK(status);
   EXPECT_EQ(ReadTree().value(), (Files{{"/a/0", "kept"}, {"/b/2", "dead"}}));
