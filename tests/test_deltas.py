@@ -1,4 +1,4 @@
-"""A changed file that jobs read is stored as a delta against its predecessor."""
+"""A changed file is stored as a delta against its predecessor."""
 
 import json
 import random
@@ -95,20 +95,54 @@ def test_delta_outlives_its_predecessor(running_cluster):
     check_directory(running_cluster, running_cluster.replicas[0])
 
 
-@pytest.mark.parametrize("fault", ["lost_packs", "no_temporary_directory"])
-def test_publish_succeeds_without_the_predecessor(cluster, tmp_path, monkeypatch, fault):
+@pytest.mark.parametrize("fault", ["lost_packs", "corrupt_packs"])
+def test_publish_succeeds_without_the_predecessor(cluster, fault):
     cluster.start_origin()
     publish_predecessor(cluster, make_release(b"/sw/v1"))
-    if fault == "lost_packs":
-        for path in list_objects(cluster.origin.directory):
-            if path.stat().st_size > 100_000:
-                path.unlink()
-    contents = make_release(b"/sw/v2")
-    with monkeypatch.context() as patch:
-        if fault == "no_temporary_directory":
-            patch.setenv("TMPDIR", str(tmp_path / "absent"))
-        assert cluster.publish(contents, "sw/v2")["matched_bytes"] == 0
+    for path in list_objects(cluster.origin.directory):
+        if (size := path.stat().st_size) > 100_000:
+            path.unlink()
+            if fault == "corrupt_packs":
+                path.write_bytes(bytes(size))
+    # Every chunk changes, so none has a copy to reuse.
+    contents = {name: b"+".join(content[offset:offset + 30_000]
+                                for offset in range(0, len(content), 30_000))
+                for name, content in make_release(b"/sw/v1").items()}
+    assert cluster.publish(contents, "sw/v2")["matched_bytes"] == 0
     assert read_files(cluster.start_mount().path / "sw/v2") == contents
+
+
+def make_untraced_release(prefix):
+    generator = random.Random(1)
+    return {f"lib/{index}.pyc": prefix + generator.randbytes(50_000) for index in range(20)}
+
+
+def test_replica_copies_only_the_changes_of_untraced_files(running_cluster):
+    running_cluster.publish(make_untraced_release(b"/sw/v1"), "sw/v1")
+    replica = running_cluster.replicas[0]
+    old_objects = set(list_objects(replica.directory))
+    contents = make_untraced_release(b"/sw/v2.0")
+    assert running_cluster.publish(contents, "sw/v2.0")["uploaded_pack_bytes"] == 20 * WINDOW_BYTES
+    new_objects = set(list_objects(replica.directory)) - old_objects
+    assert sum(path.stat().st_size for path in new_objects) < 50_000
+    assert read_files(running_cluster.start_mount().path / "sw/v2.0") == contents
+
+
+@pytest.mark.parametrize("options", [[], ["--quick"]])
+def test_purge_reaches_the_copy_of_a_block(running_cluster, options):
+    """The successor of a first release copies a block that also holds an untraced file."""
+    generator = random.Random(1)
+    contents = {name: generator.randbytes(size) for name, size in (
+        ("a", 60_000), ("b", 60_000), *((f"untraced{index}", 100_000) for index in range(10)))}
+    running_cluster.publish({**contents, "a.secret": SECRET}, "sw/v1")
+    assert post_report(running_cluster.origin, list_reads("sw/v1", contents, "ab"))[0] == 202
+    wait_for_release(running_cluster, "/sw/v1")
+    contents["a"] = b"new" + contents["a"]
+    running_cluster.publish(contents, "sw/v2")
+    assert len(list_copies(running_cluster.origin.directory, SECRET)) == 2
+    purge(running_cluster, "sw/v1/a.secret", *options)
+    assert_no_copies(list_servers(running_cluster), SECRET)
+    assert read_files(running_cluster.start_mount().path / "sw/v2") == contents
 
 
 def test_purge_of_predecessor_keeps_and_lists_deltas(running_cluster):

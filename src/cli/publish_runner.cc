@@ -98,13 +98,8 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
 }
 
 std::string FormatStartPacks(const PublishStats& stats) {
-  std::string text =
-      fmt::format("start packs: {} of traced content, of which {} in new blocks",
-                  FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
-  if (stats.matched_bytes > 0) {
-    text += fmt::format("; deltas reuse {}", FormatByteSize(stats.matched_bytes));
-  }
-  return text;
+  return fmt::format("start packs: {} of traced content, of which {} in new blocks",
+                     FormatByteSize(stats.traced_bytes), FormatByteSize(stats.start_block_bytes));
 }
 
 void PrintRepackStats(const PublishStats& stats, bool dry_run) {
@@ -120,6 +115,10 @@ void PrintStats(const PublishStats& stats, bool dry_run) {
   fmt::print("{}\n", FormatTotals(stats, dry_run));
   PrintChangeSummary(stats, /*lists_paths=*/dry_run);
   if (stats.traced_bytes > 0) fmt::print("{}\n", FormatStartPacks(stats));
+  if (stats.matched_bytes > 0) {
+    fmt::print("deltas: {} stay in the blocks of predecessors\n",
+               FormatByteSize(stats.matched_bytes));
+  }
   if (const PathSample& skipped = stats.skipped_special_files; skipped.GetCount() > 0) {
     fmt::print("skipped {} device nodes, sockets or FIFOs: {}\n", skipped.GetCount(),
                skipped.FormatPaths());
@@ -269,7 +268,7 @@ void AddPublishOptions(Command& command, PublishRunOptions& options) {
   AddReviewOptions(command, options.publish.review);
   command.AddFlag("--no-start-packs", options.publish.start_packs.is_disabled,
                   "Ignore traces and profiles when laying out the content");
-  command.AddFlag("--no-deltas", options.publish.start_packs.are_deltas_disabled,
+  command.AddFlag("--no-deltas", options.publish.are_deltas_disabled,
                   "Store changed files whole, without reading their predecessors");
   command.AddFlag("-q,--quiet", options.quiet, "Print no progress");
   AddTuningOptions(command, options.publish);

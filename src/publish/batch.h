@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "catalog/tree_reader.h"
+#include "publish/deltas/delta.h"
 #include "publish/source.h"
 
 namespace zenith {
@@ -24,12 +26,16 @@ struct Piece {
 
   std::string_view bytes;  // In the buffer of its batch.
   bool is_zero_run = false;
-  // The published file at the same path has these bytes at the same offset, stored as copies[0].
+  // The published file at the same path has these bytes at the same offset, stored as copies[0]
+  // or as `matches`.
   bool is_unchanged = false;
   Hash hash;
   std::vector<Extent> copies;  // Where the origin already stores these bytes.
   // The parts that are read from start blocks, with ascending offsets from the start of the piece.
   std::vector<FileExtent> start_extents;
+  // The parts that its predecessor has, with offsets in the file. Only if it has neither copies nor
+  // start extents.
+  Matches matches;
 };
 
 // A piece without its bytes, and its range in the file.
@@ -54,6 +60,8 @@ struct BatchItem {
 
   SourceItem source;                  // The last segment of a file gains its content hash.
   std::shared_ptr<const Entry> base;  // The published entry at the same path, or null.
+  // If set, returns the file's counterpart in an earlier release, or null.
+  std::function<EntryPtr()> find_predecessor;
   uint64_t offset = 0;
   uint64_t length = 0;
   std::vector<Piece> pieces;  // They cover the segment, in order.

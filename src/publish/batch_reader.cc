@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "publish/chunker.h"
+#include "publish/deltas/batch_matches.h"
 
 namespace zenith {
 namespace {
@@ -43,7 +44,8 @@ Status BatchReader::ReadBatch(Batch& batch) const {
   // Signal `done` also after an error, since the next segment waits for it.
   if (batch.hash_chain) batch.hash_chain->done.set_value();
   ZENITH_RETURN_IF_ERROR(status);
-  return FindCopies(batch);
+  ZENITH_RETURN_IF_ERROR(FindCopies(batch));
+  return FindBatchMatches(origin_, base_reader_, delta_finder_, batch);
 }
 
 Status BatchReader::ReadItems(Batch& batch) const {

@@ -2,23 +2,23 @@
 
 #include "catalog/tree_reader.h"
 #include "publish/batch.h"
+#include "publish/deltas/delta_finder.h"
 #include "publish/origin_client.h"
 #include "publish/private_key_detector.h"
-#include "publish/publish_stats.h"
 
 namespace zenith {
 
 // Turns the files of a batch into pieces: reads, chunks and hashes them, and finds their stored
-// copies. Thread-safe. The arguments must outlive it.
+// copies and their matches. Thread-safe. The arguments must outlive it.
 class BatchReader {
  public:
   BatchReader(OriginClient& origin, const TreeReader& base_reader,
-              const PrivateKeyDetector& key_detector, size_t chunk_bytes, PublishStats& stats)
+              const PrivateKeyDetector& key_detector, DeltaFinder& delta_finder, size_t chunk_bytes)
       : origin_(origin),
         base_reader_(base_reader),
         key_detector_(key_detector),
-        chunk_bytes_(chunk_bytes),
-        stats_(stats) {}
+        delta_finder_(delta_finder),
+        chunk_bytes_(chunk_bytes) {}
 
   // Fails if a file holds a private key. Blocks until the preceding segment of a split file is
   // hashed, so calls must start in the order of the batches.
@@ -37,8 +37,8 @@ class BatchReader {
   OriginClient& origin_;
   const TreeReader& base_reader_;
   const PrivateKeyDetector& key_detector_;
+  DeltaFinder& delta_finder_;
   const size_t chunk_bytes_;
-  PublishStats& stats_;
 };
 
 }  // namespace zenith

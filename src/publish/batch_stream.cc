@@ -19,10 +19,12 @@ uint64_t GetMemoryBytes(const Batch& batch) {
 
 }  // namespace
 
-BatchStream::BatchStream(Source& source, BaseTreeWalker& base_walker, const BatchReader& reader,
+BatchStream::BatchStream(Source& source, BaseTreeWalker& base_walker,
+                         PredecessorWalker* predecessor_walker, const BatchReader& reader,
                          int thread_count)
     : source_(source),
       base_walker_(base_walker),
+      predecessor_walker_(predecessor_walker),
       reader_(reader),
       max_queued_bytes_(std::min(thread_count * kSegmentBytes, kMaxReadAheadBytes)),
       read_pool_("read", thread_count, kMaxUnreadBatchCount),
@@ -64,6 +66,9 @@ Status BatchStream::ScanSource() {
     ZENITH_ASSIGN_OR_RETURN(std::optional<Entry> base, base_walker_.MatchItem(*source_item));
     BatchItem item{.source = *std::move(source_item)};
     if (base) item.base = std::make_shared<Entry>(*std::move(base));
+    if (predecessor_walker_ != nullptr) {
+      item.find_predecessor = predecessor_walker_->MatchItem(item.source);
+    }
     if (item.source.content != nullptr) item.length = item.source.entry.size;
     if (batch.content_bytes + item.length > kReadBatchBytes ||
         batch.items.size() == kMaxBatchItemCount || directory_count == kMaxBatchDirectoryCount) {

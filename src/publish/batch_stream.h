@@ -10,6 +10,7 @@
 #include "base/thread_pool.h"
 #include "publish/base_tree_walker.h"
 #include "publish/batch_reader.h"
+#include "publish/deltas/predecessor_tree.h"
 
 namespace zenith {
 
@@ -17,8 +18,9 @@ namespace zenith {
 // most 128 MiB ahead of the consumer. The arguments must outlive it.
 class BatchStream {
  public:
-  BatchStream(Source& source, BaseTreeWalker& base_walker, const BatchReader& reader,
-              int thread_count);
+  // If `predecessor_walker` is null, no piece gets matches.
+  BatchStream(Source& source, BaseTreeWalker& base_walker, PredecessorWalker* predecessor_walker,
+              const BatchReader& reader, int thread_count);
   // Stops scanning, and waits for the reads in progress.
   ~BatchStream();
 
@@ -38,6 +40,7 @@ class BatchStream {
 
   Source& source_;
   BaseTreeWalker& base_walker_;
+  PredecessorWalker* const predecessor_walker_;
   const BatchReader& reader_;
   const uint64_t max_queued_bytes_;
 

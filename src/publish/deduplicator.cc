@@ -1,5 +1,6 @@
 #include "publish/deduplicator.h"
 
+#include "publish/deltas/match_selection.h"
 #include "publish/tuning.h"
 
 namespace zenith {
@@ -11,8 +12,17 @@ StoredCopy DescribeCopy(const Extent& extent) {
   const BlockRef& block = *extent.block;
   const uint64_t pack_id = block.pack.hash.GetPrefix();
   const double block_fraction = static_cast<double>(extent.length) / block.content_size;
+  // A worker fetches a block once, whichever packs hold it. A pack of one block has its hash.
   return {{pack_id, block_fraction * block.stored_size / static_cast<double>(block.pack.size)},
-          {pack_id + 1 + block.pack_offset, block_fraction}};
+          {block.hash.GetPrefix() + 1, block_fraction}};
+}
+
+// Describes an extent that is a part of a piece. Leaving its container costs `size` bytes.
+ReuseCandidate MakePartCandidate(const Extent& extent, uint64_t size, bool is_unchanged) {
+  return {.content_id = extent.block_offset,
+          .size = static_cast<uint32_t>(size),
+          .is_unchanged = is_unchanged,
+          .copies = {DescribeCopy(extent)}};
 }
 
 // Returns the file size that the pack writer sees. A piece that is split gets a block of its own,
@@ -63,18 +73,44 @@ Status Deduplicator::Finish() {
 }
 
 Status Deduplicator::CloseWindow() {
+  std::vector<Piece*> pieces;
+  for (const auto& batch : open_window_) {
+    for (BatchItem& item : batch->items) {
+      for (Piece& piece : item.pieces) pieces.push_back(&piece);
+    }
+  }
+  RemoveSparseMatches(pieces);
   std::vector<ReuseCandidate> candidates;
   for (const auto& batch : open_window_) {
     for (const BatchItem& item : batch->items) {
       for (const Piece& piece : item.pieces) {
-        if (piece.NeedsBlock())
-          candidates.push_back(MakeCandidate(piece, GetLayoutSize(item, piece)));
+        AppendCandidates(piece, GetLayoutSize(item, piece), candidates);
       }
     }
   }
   policy_.AddWindow(std::move(candidates));
   open_window_bytes_ = 0;
   return WriteWindow(std::exchange(closed_window_, std::exchange(open_window_, {})));
+}
+
+// WriteWindow takes one decision for each.
+void Deduplicator::AppendCandidates(const Piece& piece, uint64_t file_size,
+                                    std::vector<ReuseCandidate>& candidates) {
+  if (!piece.NeedsBlock()) {
+    // They stay whatever the decision is, but count as uses of their containers.
+    for (const auto& [offset, extent] : piece.start_extents) {
+      candidates.push_back(MakePartCandidate(extent, 0, /*is_unchanged=*/true));
+    }
+  } else if (piece.matches.empty()) {
+    candidates.push_back(MakeCandidate(piece, file_size));
+  } else {
+    for (const auto& [offset, extent] : piece.matches) {
+      candidates.push_back(MakePartCandidate(extent, extent.length, piece.is_unchanged));
+    }
+    const uint64_t literal_bytes = piece.bytes.size() - CountMatchedBytes(piece.matches);
+    candidates.push_back({.size = static_cast<uint32_t>(literal_bytes)});
+    stats_.new_bytes += literal_bytes;
+  }
 }
 
 ReuseCandidate Deduplicator::MakeCandidate(const Piece& piece, uint64_t file_size) {
@@ -111,18 +147,55 @@ Status Deduplicator::WriteWindow(const Window& window) {
     for (BatchItem& item : batch->items) {
       std::vector<PlannedExtent> extents;
       extents.reserve(item.pieces.size());
-      for (const Piece& piece : item.pieces) {
-        AppendExtents(piece,
-                      piece.NeedsBlock()
-                          ? WritePiece(piece, *decision++, GetLayoutSize(item, piece))
-                          : PlannedExtent(),
-                      extents);
+      for (uint64_t offset = item.offset; Piece & piece : item.pieces) {
+        const uint64_t file_size = GetLayoutSize(item, piece);
+        if (!piece.NeedsBlock()) {
+          decision += std::ssize(piece.start_extents);
+          AppendExtents(piece, PlannedExtent(), extents);
+        } else if (piece.matches.empty()) {
+          AppendExtents(piece, WritePiece(piece, *decision++, file_size), extents);
+        } else {
+          const auto next_decision = decision + std::ssize(piece.matches) + 1;
+          ApplyDecisions({decision, next_decision}, offset, piece);
+          WriteDelta(piece, offset, file_size, extents);
+          decision = next_decision;
+        }
+        offset += piece.bytes.size();
       }
       ZENITH_RETURN_IF_ERROR(assembler_.AddItem(std::move(item), std::move(extents)));
     }
     batch->buffer = nullptr;
   }
   return OkStatus();
+}
+
+void Deduplicator::ApplyDecisions(std::span<const int> decisions, uint64_t offset, Piece& piece) {
+  const uint64_t matched_bytes = CountMatchedBytes(piece.matches);
+  Matches kept_matches;
+  for (size_t index = 0; index < piece.matches.size(); ++index) {
+    if (decisions[index] != ReusePolicy::kStore) kept_matches.push_back(piece.matches[index]);
+  }
+  if (piece.is_unchanged && kept_matches.size() == piece.matches.size()) return;
+  PreserveScanWindows(piece.bytes, offset, kept_matches);
+  piece.matches = IsMostlyMatched(kept_matches, piece.bytes.size()) ? kept_matches : Matches();
+  stats_.matched_bytes += CountMatchedBytes(piece.matches);
+  stats_.rewritten_bytes += matched_bytes - CountMatchedBytes(piece.matches);
+}
+
+void Deduplicator::WriteDelta(const Piece& piece, uint64_t offset, uint64_t file_size,
+                              std::vector<PlannedExtent>& extents) {
+  if (piece.matches.empty()) {
+    return AppendExtents(piece, WritePiece(piece, ReusePolicy::kStore, file_size), extents);
+  }
+  pack_writer_.SkipPiece(piece.bytes.size(), file_size);
+  std::string literals;
+  AppendLiterals(piece.matches, offset, piece.bytes, literals);
+  const PieceLocation location =
+      literals.empty() ? PieceLocation() : pack_writer_.AddLiterals(literals);
+  for (const auto& [file_offset, extent] : ListDeltaExtents(
+           piece.matches, offset, {std::nullopt, location.block_offset, literals.size()})) {
+    extents.push_back({extent, extent.block ? nullptr : location.block});
+  }
 }
 
 PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision, uint64_t file_size) {

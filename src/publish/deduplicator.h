@@ -11,8 +11,9 @@
 namespace zenith {
 
 // Gives every piece an extent: a copy at the origin, an earlier piece of this publish, or a new
-// place in the pack writer. It holds two windows of 64 MiB of content for the ReusePolicy, and
-// remembers the last one to two million new pieces. Not thread-safe. The arguments must outlive it.
+// location in the pack writer. A delta gets its matches, and such a location for its literals. It
+// holds two windows of 64 MiB of content for the ReusePolicy, and remembers the last one to two
+// million new pieces. Not thread-safe. The arguments must outlive it.
 class Deduplicator {
  public:
   Deduplicator(const ReuseOptions& reuse_options, const LayoutOptions& layout_options,
@@ -38,8 +39,14 @@ class Deduplicator {
   // Shows the open window to the policy, and writes the one before it.
   Status CloseWindow();
   ReuseCandidate MakeCandidate(const Piece& piece, uint64_t file_size);
+  void AppendCandidates(const Piece& piece, uint64_t file_size,
+                        std::vector<ReuseCandidate>& candidates);
   Status WriteWindow(const Window& window);
   PlannedExtent WritePiece(const Piece& piece, int decision, uint64_t file_size);
+  // Removes the matches that `decisions` abandon. `piece` starts at `offset` in its file.
+  void ApplyDecisions(std::span<const int> decisions, uint64_t offset, Piece& piece);
+  void WriteDelta(const Piece& piece, uint64_t offset, uint64_t file_size,
+                  std::vector<PlannedExtent>& extents);
 
   ReusePolicy policy_;
   // The blocks and packs of this publish do not exist yet when the policy runs, so ranges of

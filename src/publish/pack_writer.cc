@@ -36,16 +36,33 @@ PieceLocation PackWriter::AddPiece(std::string_view bytes, uint64_t file_size) {
     CompressBlock(stream, {block, std::string(bytes)});
     return {block, 0};
   }
-  if (shared_block.content.size() + bytes.size() > options_.block_bytes) {
+  return AppendToSharedBlock(stream, bytes, options_.block_bytes);
+}
+
+PieceLocation PackWriter::AddLiterals(std::string_view bytes) {
+  return AppendToSharedBlock(streams_.back(), bytes, options_.block_bytes / kLiteralBlockDivisor);
+}
+
+PieceLocation PackWriter::AppendToSharedBlock(Stream& stream, std::string_view bytes,
+                                              uint64_t block_bytes) {
+  OpenBlock& shared_block = stream.shared_block;
+  if (shared_block.block != nullptr && shared_block.content.size() + bytes.size() > block_bytes) {
     CompressBlock(stream, std::exchange(shared_block, {}));
   }
   if (shared_block.block == nullptr) {
     shared_block.block = std::make_shared<PendingBlock>();
-    shared_block.content.reserve(options_.block_bytes);
+    shared_block.content.reserve(block_bytes);
   }
   const auto block_offset = static_cast<uint32_t>(shared_block.content.size());
   shared_block.content += bytes;
   return {shared_block.block, block_offset};
+}
+
+std::shared_ptr<PendingBlock> PackWriter::AddStoredBlock(const BlockRef& block,
+                                                         std::string stored) {
+  auto pending = std::make_shared<PendingBlock>(PendingBlock{block});
+  QueueBlock(GetStream(kOwnBlockFileSize), pending).set_value(std::move(stored));
+  return pending;
 }
 
 void PackWriter::EndPacks() {
@@ -80,11 +97,17 @@ void PackWriter::FlushOpenBlocks() {
   }
 }
 
-void PackWriter::CompressBlock(Stream& stream, OpenBlock open_block) {
+std::promise<std::string> PackWriter::QueueBlock(Stream& stream,
+                                                 std::shared_ptr<PendingBlock> block) {
   if (compressing_blocks_.size() >= max_compressing_count_) PackOldestBlock();
-  auto stored = std::make_shared<std::promise<std::string>>();
+  std::promise<std::string> stored;
   compressing_blocks_.push_back({&stream, std::exchange(stream.boundary, Boundary::kNone),
-                                 open_block.block, stored->get_future()});
+                                 std::move(block), stored.get_future()});
+  return stored;
+}
+
+void PackWriter::CompressBlock(Stream& stream, OpenBlock open_block) {
+  auto stored = std::make_shared<std::promise<std::string>>(QueueBlock(stream, open_block.block));
   pool_.Submit([this, stored, input = std::move(open_block)] {
     std::string bytes = EncodeBlock(input.content, options_.zstd_level, options_.has_raw_literals);
     input.block->ref.content_size = input.content.size();

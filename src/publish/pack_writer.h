@@ -52,6 +52,12 @@ class PackWriter {
 
   // Copies `bytes`, at most kMaxBlockContentBytes of a file of `file_size` bytes, into a block.
   PieceLocation AddPiece(std::string_view bytes, uint64_t file_size);
+  // Likewise for the literals of a delta. The next release usually replaces them, so they share
+  // blocks and packs only with each other.
+  PieceLocation AddLiterals(std::string_view bytes);
+  // Copies a published block without a change, so that it keeps its hash. It is packed like a piece
+  // with kOwnBlockFileSize.
+  std::shared_ptr<PendingBlock> AddStoredBlock(const BlockRef& block, std::string stored);
   // Notes that the next piece of the source is stored elsewhere.
   void SkipPiece(uint64_t size, uint64_t file_size);
   // True if a piece of this size shares its block with its neighbors.
@@ -93,6 +99,8 @@ class PackWriter {
 
   bool IsLargeFile(uint64_t file_size) const { return file_size >= options_.pack_bytes / 2; }
   Stream& GetStream(uint64_t file_size);
+  PieceLocation AppendToSharedBlock(Stream& stream, std::string_view bytes, uint64_t block_bytes);
+  std::promise<std::string> QueueBlock(Stream& stream, std::shared_ptr<PendingBlock> block);
   void CompressBlock(Stream& stream, OpenBlock open_block);
   void PackOldestBlock();
   void SealPack(Stream& stream);
@@ -102,7 +110,7 @@ class PackWriter {
   const size_t max_compressing_count_;
   const PackConsumer consumer_;
 
-  std::array<Stream, 2> streams_;  // For small and for large files.
+  std::array<Stream, 3> streams_;  // For small files, large files and literals.
   std::deque<CompressingBlock> compressing_blocks_;
   ThreadPool pool_;
 };

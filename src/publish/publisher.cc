@@ -15,6 +15,7 @@
 #include "publish/object_uploader.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/start_pack_builder.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 
@@ -56,10 +57,11 @@ class ChangePreparer {
         uploader_(uploader),
         stats_(stats),
         base_reader_(draft.reader()),
-        batch_reader_(draft.origin(), base_reader_, key_detector, options.layout.block_bytes,
-                      stats),
+        delta_finder_(draft.origin(), base_reader_, options.are_deltas_disabled),
+        batch_reader_(draft.origin(), base_reader_, key_detector, delta_finder_,
+                      options.layout.block_bytes),
         exclude_patterns_(options.filter.exclude_patterns),
-        start_packs_(draft, options, batch_reader_, GetPackConsumer(), stats) {}
+        start_packs_(draft, options, batch_reader_, delta_finder_, GetPackConsumer(), stats) {}
 
   // Uploads nothing until every source has passed its check. Removes from guard.piped_paths the
   // paths whose sources are proven complete.
@@ -90,7 +92,12 @@ class ChangePreparer {
       if (sources[index] == nullptr) continue;
       uncounted_sources[index] = FilterSource(*sources[index], filters.back(), unused_stats);
     }
-    ZENITH_RETURN_IF_ERROR(start_packs_.LoadTraces(operations, uncounted_sources, survey_));
+    if (survey_.content_bytes() >
+        publish_tuning::kMinSourceBlockCount * options_.layout.block_bytes) {
+      ZENITH_RETURN_IF_ERROR(start_packs_.LoadTraces(operations, uncounted_sources, survey_));
+    } else {
+      delta_finder_.Disable();
+    }
     for (size_t index = 0; index < sources.size(); ++index) {
       const std::unique_ptr<Source> source = std::move(sources[index]);
       if (source == nullptr) continue;
@@ -272,7 +279,11 @@ class ChangePreparer {
     PackWriter pack_writer(options_.layout, options_.thread_count, GetPackConsumer());
     TreeAssembler assembler(pack_writer, GetCatalogWriter(), stats_);
     Deduplicator deduplicator(options_.reuse, options_.layout, pack_writer, assembler, stats_);
-    BatchStream batches(source, base_walker, batch_reader_, options_.GetReaderThreadCount());
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr root, draft_.LookUpBase({}));
+    PredecessorWalker predecessor_walker(base_reader_, std::move(root), change.path,
+                                         start_packs_.ListPredecessors());
+    BatchStream batches(source, base_walker, &predecessor_walker, batch_reader_,
+                        options_.GetReaderThreadCount());
     while (true) {
       ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<Batch> batch, batches.ReadNextBatch());
       if (batch == nullptr) break;
@@ -290,6 +301,7 @@ class ChangePreparer {
   ObjectUploader& uploader_;
   PublishStats& stats_;
   const TreeReader& base_reader_;
+  DeltaFinder delta_finder_;
   const BatchReader batch_reader_;
   ExcludePatterns exclude_patterns_;
   std::map<const PathChange*, HardLinkTable> hard_links_;

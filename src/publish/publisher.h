@@ -60,6 +60,7 @@ struct PublishOptions {
   uint64_t tag_lifetime_ms = 0;     // See Operation.
   bool move_tags = false;           // Whether a tag may exist already.
   bool dry_run = false;             // Must match the OriginClient.
+  bool are_deltas_disabled = false;
   int thread_count = 1;
   FilterOptions filter;
   ReviewOptions review;

@@ -3,15 +3,15 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <utility>
+#include <tuple>
 
 #include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
-// A block id and a content id.
-using CopyKey = std::pair<uint64_t, uint64_t>;
+// A pack id, a block id and a content id.
+using CopyKey = std::tuple<uint64_t, uint64_t, uint64_t>;
 
 // Returns the index of the copy whose pack and block are used most.
 int ChooseCopy(const ReuseCandidate& piece,
@@ -42,7 +42,7 @@ ReusePolicy::Utilization ReusePolicy::GetPossibleUtilization() const {
   for (const auto& window : windows_) {
     for (const ReuseCandidate& piece : window) {
       for (const StoredCopy& copy : piece.copies) {
-        if (!counted.emplace(copy.block.id, piece.content_id).second) continue;
+        if (!counted.emplace(copy.pack.id, copy.block.id, piece.content_id).second) continue;
         utilization[copy.pack.id] += copy.pack.fraction;
         utilization[copy.block.id] += copy.block.fraction;
       }
@@ -102,8 +102,8 @@ std::vector<int> ReusePolicy::DecideWindow() {
       if (piece.copies.empty()) continue;
       const int choice = ChooseCopy(piece, possible_utilization);
       const StoredCopy& copy = piece.copies[choice];
-      const auto [found, is_new] =
-          reference_indexes.try_emplace({copy.block.id, piece.content_id}, references.size());
+      const auto [found, is_new] = reference_indexes.try_emplace(
+          {copy.pack.id, copy.block.id, piece.content_id}, references.size());
       if (is_new) references.push_back({copy, piece.size, is_current});
       references[found->second].is_unchanged |= piece.is_unchanged;
       if (!is_current) continue;

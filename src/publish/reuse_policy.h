@@ -20,7 +20,7 @@ struct ReuseOptions {
 
 // The part of a container, a block or a pack, that a piece takes up.
 struct ContainerShare {
-  uint64_t id = 0;  // Differs between any two containers.
+  uint64_t id = 0;  // Differs between any two containers, except for copies of one block.
   double fraction = 0;
 };
 

@@ -42,6 +42,8 @@ inline constexpr size_t kMaxStreamWindowBlockCount = 1024;
 inline constexpr int kMaxDecoderThreadCount = 8;
 // Hides the round trips of the packs that a repack downloads.
 inline constexpr int kDownloadThreadCount = 16;
+// Blocks of one pack share a request unless more than this lies between them.
+inline constexpr uint64_t kMaxDownloadGapBytes = 128 * kKiB;
 
 // Deduplicating and packing.
 
@@ -122,7 +124,8 @@ inline constexpr int kListingThreadCount = 32;
 
 // Start packs.
 
-// Sources of up to this many blocks have too little to gain for the time that loading traces takes.
+// Sources of up to this many blocks have too little to gain for the time that loading traces or
+// predecessors takes.
 inline constexpr uint64_t kMinSourceBlockCount = 4;
 // Further releases get no start packs once their traces take this much memory.
 inline constexpr uint64_t kMaxModelMemoryBytes = 256 * kMiB;
@@ -164,6 +167,11 @@ inline constexpr double kSufficientUtilization = 0.85;
 // Thresholds for the bytes that traces fetch from the kept containers, relative to a new layout.
 inline constexpr double kToleratedRatio = 1.1;  // Up to this, nothing moves.
 inline constexpr double kSparseRatio = 1.75;  // Above this, sparse containers may use the reserve.
+// Above this, the blocks of sparse packs are copied instead of rewritten. That keeps their unread
+// bytes, so in a series of releases it would upload a third more.
+inline constexpr double kMinBlockCopyRatio = 1.5;
+// The bytes that all kept blocks may then add to a cold start.
+inline constexpr double kMaxCopiedBlockOverhead = 0.07;
 // Each release adds small packs, and each pack costs a request. Above the first multiple of the
 // requests of a new layout, the smallest packs are merged until the second holds.
 inline constexpr double kMaxRequestRatio = 2;
@@ -171,8 +179,8 @@ inline constexpr double kMergedRequestRatio = 1.25;
 
 // Deltas. journal/deltas.md has the measurements behind these.
 
-// The content of one release that is compared with its predecessor. Its matches take at most about
-// 200 MB of memory.
+// The traced content of one release that is compared with its predecessor. Its matches take at most
+// about 200 MB of memory.
 inline constexpr uint64_t kMaxDeltaBytes = 4 * kGiB;
 // A fragment is compared with the predecessor's bytes around its scaled offset. The margin grows
 // with the change of the file's size.
@@ -184,8 +192,20 @@ inline constexpr uint64_t kBytesPerMatch = 2 * kKiB;
 // The bytes that matches may add to the blocks and to the packs of a cold start.
 inline constexpr double kMaxMatchBlockOverhead = 0.04;
 inline constexpr double kMaxMatchPackOverhead = 0.25;
-// An untraced piece with fewer matched bytes is stored whole.
-inline constexpr double kMinMatchedFraction = 0.5;
+// The unused bytes that the matches of untraced files may add to the blocks of a deduplication
+// window, and the fraction of one block that must stay in use.
+inline constexpr double kMaxUntracedMatchOverhead = 0.04;
+inline constexpr double kMinMatchedBlockUtilization = 0.75;
+// A batch with this many changed pieces is compared only if one piece of a sample is similar.
+inline constexpr size_t kMinSampledTargetCount = 24;
+inline constexpr size_t kSampleTargetCount = 3;
+// Each reader thread holds this much of the predecessors, and one more file's part.
+inline constexpr uint64_t kMaxBaseBufferBytes = 8 * kMiB;
+inline constexpr int kBaseDownloadThreadCount = 4;  // For each reader thread.
+// A larger directory is not searched for another version of a name.
+inline constexpr uint64_t kMaxSiblingCount = 10'000;
+// A block of literals serves many files, and a reader of one of them fetches all of it.
+inline constexpr uint64_t kLiteralBlockDivisor = 4;
 // Removing the matches in one block can make another block sparse.
 inline constexpr int kMaxMatchRemovalRounds = 8;
 

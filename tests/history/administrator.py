@@ -1,4 +1,4 @@
-"""Runs and records the maintenance operations: rollback, tag, gc and key rotation."""
+"""Runs and records the maintenance operations: rollback, tag, gc, repack and key rotation."""
 
 import itertools
 import random
@@ -35,7 +35,8 @@ class Administrator:
 
     def run(self, stop: threading.Event, generator: random.Random) -> None:
         operations = [self._roll_back, self._collect_garbage, self._rotate_signing_key,
-                      self._roll_back, self._collect_garbage, self._rotate_root_key, self._move_tag]
+                      self._roll_back, self._collect_garbage, self._rotate_root_key, self._move_tag,
+                      self._repack_area]
         for operation in itertools.cycle(generator.sample(operations, len(operations))):
             if stop.wait(generator.uniform(*INTERVAL_RANGE_S)):
                 return
@@ -62,6 +63,11 @@ class Administrator:
         self._highest_tag_target = max(self._highest_tag_target, target)
         record_update(self._log, "tag", ["tag", self._origin_url, "stable", option, target,
                                          "--key", self._publisher_key])
+
+    def _repack_area(self, generator: random.Random) -> None:
+        path = model.get_area_path(generator.randrange(self._area_count))
+        record_update(self._log, "repack",
+                      ["repack", self._origin_url, path, "--key", self._publisher_key])
 
     def _collect_garbage(self, generator: random.Random) -> None:
         record_update(self._log, "gc", ["gc", self._origin_url, "--key", self._publisher_key,

@@ -38,6 +38,7 @@ class Update:
     target_revision: Optional[int] = None  # The revision that a rollback restores.
     refused: bool = False  # The command reported that it changed nothing.
     message: str = ""
+    has_deltas: bool = False
 
 
 @dataclass

@@ -16,6 +16,8 @@ from .nodes import Node
 from .publisher import record_update
 
 PURGE_INTERVAL_S = 3.0
+COMMON_CONTENT = random.Random(0).randbytes(70_000)
+NAME_OFFSET = 10_500
 
 
 @dataclass
@@ -36,9 +38,10 @@ class LeakTracker:
         directory.mkdir()
 
     def create_file(self) -> Path:
-        """Returns a file whose content is its random name."""
+        """Returns a file that holds its random name, and can be a delta of the previous one."""
         path = self._directory / random.randbytes(32).hex()
-        path.write_text(path.name)
+        path.write_bytes(COMMON_CONTENT[:NAME_OFFSET] + path.name.encode()
+                         + COMMON_CONTENT[NAME_OFFSET:])
         return path
 
     def record_publish(self, path: Path, publish: Update) -> None:

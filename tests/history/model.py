@@ -17,6 +17,9 @@ RELEASE_COUNT = 5
 # Files of BULK_AREA whose concurrent reads are large transfers. Half of each is incompressible.
 BLOB_COUNT = 4
 BLOB_BYTES = 1_400_000
+# Files that change in a few bytes, and thus become deltas. A profile names the first ones.
+PATCHED_FILE_SIZES = (40_000, 40_000, 70_000, 100_000)
+PROFILED_FILE_COUNT = 2
 SYMLINK_DEPTH_MAX = 8
 BASE_MTIME_NS = 1_700_000_000_000_000_000
 MTIME_STEP_NS = 1_000_000_007
@@ -33,6 +36,7 @@ class Node(NamedTuple):
     mtime_ns: int
     size: int = 0
     label: str = ""  # The target of a symlink.
+    noise_seed: str = ""  # If set, files that share it differ only in their labels.
 
 
 Tree = dict[str, Node]  # By path relative to the area; "" is the area's own directory.
@@ -49,6 +53,8 @@ def compute_digest(data: bytes) -> str:
 def generate_content(node: Node) -> bytes:
     """Returns a file's bytes: its label, then pseudo-random, repetitive and zero runs."""
     header = os.fsencode(node.label) + b"\n"
+    if node.noise_seed:
+        return (header + hashlib.shake_128(node.noise_seed.encode()).digest(node.size))[:node.size]
     noise = hashlib.shake_128(header).digest(node.size // 2)
     text = header * (node.size // 4 // len(header))
     return (header + noise + text).ljust(node.size, b"\0")[:node.size]
@@ -119,6 +125,17 @@ def _add_files(tree: Tree, area: int, version: int) -> None:
         tree[f"names/{NAMES[index]}"] = _make_file(f"name-{index}", 0, 100)
 
 
+def _add_patched_files(tree: Tree, area: int, version: int) -> None:
+    tree["patched"] = tree[".zenith-profiles"] = _make_directory(0)
+    for index, size in enumerate(PATCHED_FILE_SIZES):
+        name = f"patched-{area}-{index}"
+        tree[f"patched/{index}"] = _make_file(name, version, size)._replace(noise_seed=name)
+    profile = "\n".join(["zenith-profile 1", *(
+        f"0 {size} {size} patched/{index}"
+        for index, size in enumerate(PATCHED_FILE_SIZES[:PROFILED_FILE_COUNT]))])
+    tree[".zenith-profiles/job"] = Node("f", 0o644, BASE_MTIME_NS, len(profile) + 1, profile)
+
+
 def _add_changing_paths(tree: Tree, area: int, version: int) -> None:
     release = f"releases/{get_release_name(version)}"
     tree["releases"] = tree[release] = _make_directory(version)
@@ -159,6 +176,7 @@ def build_tree(area: int, version: int) -> Tree:
         return {}
     tree = {"": _make_directory(version)}
     _add_files(tree, area, version)
+    _add_patched_files(tree, area, version)
     _add_changing_paths(tree, area, version)
     _add_slots(tree, area, version)
     if area == BULK_AREA:

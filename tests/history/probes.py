@@ -50,7 +50,7 @@ def _generate_area_probes(area: int) -> Iterator[Probe]:
     release = f"releases/{model.get_release_name(0)}"
     for operation, paths in (
         ("stat", files + directories + symlinks[:-1] + [release]),
-        ("read", files + ["files/large"]),
+        ("read", files + ["files/large", "patched/0", "patched/2"]),
         ("map", ["files/period-1", "files/same-stat", "files/large"]),
         ("list", directories),
         ("readlink", symlinks),

@@ -52,12 +52,12 @@ def write_tree(directory: Path, old_tree: model.Tree, new_tree: model.Tree) -> N
         os.utime(directory / name, ns=(mtime_ns, mtime_ns), follow_symlinks=False)
 
 
-def _parse_revision(output: str) -> Optional[int]:
+def _parse_number(output: str, name: str) -> Optional[int]:
     try:
-        revision: Optional[int] = json.loads(output).get("revision")
+        number: Optional[int] = json.loads(output).get(name)
     except ValueError:
         return None
-    return revision
+    return number
 
 
 # Set while the origin runs a release that does not sign its responses.
@@ -72,8 +72,9 @@ def record_update(log: EventLog, operation: str, arguments: list[object],
     start = get_time()
     result = commands.try_zenith(*arguments, "--json", binary=binary)
     confirmed = result.returncode == 0
-    update = Update(start, get_time(), operation, confirmed, _parse_revision(result.stdout),
-                    **fields)
+    update = Update(start, get_time(), operation, confirmed,
+                    _parse_number(result.stdout, "revision"), **fields)
+    update.has_deltas = bool(_parse_number(result.stdout, "matched_bytes"))
     if not confirmed:
         update.refused = result.returncode in (1, 4) and UNKNOWN_OUTCOME_TEXT not in result.stderr
         update.message = f"exit {result.returncode}: {result.stderr[-400:]}"

@@ -28,7 +28,7 @@ def test_promises_hold_under_every_fault_on_every_role(tmp_path):
     injected = {(fault.node.split("-")[0], fault.kind) for fault in history.get_events(Fault)}
     assert injected >= {*CASES, ("links", "replica_move"), ("proxy", "site_proxy_loss")}
     for name in ("jobs", "live_probes", "manifest_audits", "manual_switches", "phases",
-                 "reported_age_checks", "purged_files"):
+                 "reported_age_checks", "purged_files", "publish with deltas"):
         assert report.counts[name] > 0, str(report)
 
 

@@ -71,8 +71,15 @@ StatusOr<bool> PackPurger::AddManifest(const Manifest& manifest) {
     return is_earlier(item.first) && item.second.rewritten_ranges != item.second.ranges;
   });
   if (needs_earlier_catalogs) used_walker_ = std::make_unique<ObjectWalker>(kWalkThreadCount);
+  const size_t pack_count = packs_.size();
   ZENITH_RETURN_IF_ERROR(AddUsedRanges(manifest));
   bool has_changed = needs_earlier_catalogs;
+  if (packs_.size() > pack_count) {
+    // The walk has added packs, and may have passed some of their users before.
+    used_walker_ = std::make_unique<ObjectWalker>(kWalkThreadCount);
+    ZENITH_RETURN_IF_ERROR(AddUsedRanges(manifest));
+    has_changed = true;
+  }
   for (auto& [object, pack] : packs_) {
     if (pack.rewritten_ranges == pack.ranges) continue;
     const auto old_relocations = pack.relocations;
@@ -150,8 +157,22 @@ Status PackPurger::AddStoredCopies(const Manifest& manifest) {
   return OkStatus();
 }
 
+// A publish may have copied a block to another pack, where no catalog names its purged bytes. So
+// this also adds the purged ranges of each block to its used copies.
 Status PackPurger::AddUsedRanges(const Manifest& manifest) {
+  std::multimap<Hash, std::pair<uint32_t, uint32_t>> purged_ranges;  // By the hash of their block.
+  for (const auto& [object, pack] : packs_) {
+    for (const auto& [block, ranges] : pack.ranges.purged) {
+      for (const auto& range : ranges) purged_ranges.emplace(block.hash, range);
+    }
+  }
   const auto visit = [&](const Entry& file, const Extent& extent, const ObjectRef& object) {
+    auto [next, end] = purged_ranges.equal_range(extent.block.value_or(BlockRef()).hash);
+    for (; next != end; ++next) {
+      const auto [begin_offset, end_offset] = next->second;
+      AddRange({extent.block, begin_offset, end_offset - begin_offset},
+               packs_[object].ranges.purged);
+    }
     // A corrupt file may have given a scanned pack another size.
     const auto found = packs_.lower_bound({object.hash, 0});
     if (found == packs_.end() || found->first.hash != object.hash ||

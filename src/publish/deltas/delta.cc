@@ -97,6 +97,13 @@ void VisitLiterals(const Matches& matches, uint64_t file_offset, uint64_t size,
   if (offset < file_offset + size) visit(offset, file_offset + size - offset);
 }
 
+void AppendLiterals(const Matches& matches, uint64_t file_offset, std::string_view content,
+                    std::string& output) {
+  VisitLiterals(matches, file_offset, content.size(), [&](uint64_t offset, uint64_t length) {
+    output += content.substr(offset - file_offset, length);
+  });
+}
+
 std::vector<FileExtent> ListDeltaExtents(const Matches& matches, uint64_t file_offset,
                                          Extent literals) {
   std::vector<FileExtent> extents = matches;

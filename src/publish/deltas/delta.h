@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,14 +17,25 @@ namespace zenith {
 // cut. With the smallest --block-size, a chunk of 2 KiB still holds one.
 inline constexpr size_t kScanWindowBytes = 1024;
 
+// A smaller range cannot hold a window each for its matches and its literals.
+inline constexpr size_t kMinDeltaBytes = 2 * kScanWindowBytes;
+
 // Disjoint, in ascending order, and each with a block.
 using Matches = std::vector<FileExtent>;
 
 uint64_t CountMatchedBytes(const Matches& matches);
+// Whether `matches` cover at least half of a range of `size` bytes.
+inline bool IsMostlyMatched(const Matches& matches, uint64_t size) {
+  return 2 * CountMatchedBytes(matches) >= size;
+}
 
 // Calls `visit` with the file offset and the length of each literal in the given range of the file.
 void VisitLiterals(const Matches& matches, uint64_t file_offset, uint64_t size,
                    const std::function<void(uint64_t offset, uint64_t length)>& visit);
+
+// Appends the literals of `content`, which starts at `file_offset`, to `output`.
+void AppendLiterals(const Matches& matches, uint64_t file_offset, std::string_view content,
+                    std::string& output);
 
 // Returns the extents of the range that starts at `file_offset`. `literals` is where all of its
 // literals are stored, and has length 0 if there are none.

@@ -2,14 +2,14 @@
 
 #include <span>
 
+#include "publish/deltas/delta_finder.h"
 #include "publish/start_packs/fragment.h"
 
 namespace zenith {
 
 // Sets the `matches` of those `fragments` that have no copy, and whose file has a predecessor or
-// replaces a published one. Downloads the parts of those files that may match to $TMPDIR. If that
-// fails, it logs a warning and finds fewer matches.
-Status FindFragmentMatches(const DraftStore& draft, int thread_count,
+// replaces a published one.
+Status FindFragmentMatches(const TreeReader& reader, DeltaFinder& finder, int thread_count,
                            std::span<Fragment> fragments);
 
 // Applies PreserveScanWindows to each of `fragments`. Call it after removing any of their matches.

@@ -50,6 +50,26 @@ TEST_F(DeltasTest, SuccessorStoresOneWindowOfEachChangedFile) {
   EXPECT_EQ(stats_->uploaded_pack_bytes, traced_paths_.size() * kScanWindowBytes);
 }
 
+TEST_F(DeltasTest, SuccessorOfFirstReleaseCopiesItsBlocksToStartPacks) {
+  for (const std::string& path : traced_paths_) {
+    WriteFile(path + ".debug", MakeRandomBytes(5 * kModuleBytes));
+  }
+  Publish("v1");
+  SetTraces("v1", {{GetProfile()}});
+  const Fetched old_fetched = GetFetched("v1", GetProfile());
+  ASSERT_GT(old_fetched.pack_bytes, 2 * old_fetched.block_bytes);
+  ChangePrefixes();
+  Publish("v2");
+  const Fetched fetched = GetFetched("v2", GetProfile());
+  uint64_t uncached_bytes = 0;
+  for (const BlockRef& block : fetched.blocks) {
+    if (std::ranges::count(old_fetched.blocks, block.hash, &BlockRef::hash) > 0) continue;
+    uncached_bytes += block.stored_size;
+  }
+  EXPECT_EQ(uncached_bytes, traced_paths_.size() * kScanWindowBytes);
+  EXPECT_LE(fetched.pack_bytes, old_fetched.block_bytes * 3 / 2);
+}
+
 TEST_F(DeltasTest, RepeatedPublishAndRepackKeepDeltas) {
   PublishPredecessor();
   ChangePrefixes();
@@ -105,7 +125,7 @@ TEST_F(DeltasTest, ColdBytesStayBoundedOverThirtyReleases) {
 TEST_F(DeltasTest, DisabledDeltasStoreChangedFilesWhole) {
   PublishPredecessor();
   ChangePrefixes();
-  options_.start_packs.are_deltas_disabled = true;
+  options_.are_deltas_disabled = true;
   Publish("v2");
   EXPECT_EQ(stats_->matched_bytes, 0);
   EXPECT_GT(stats_->uploaded_pack_bytes, kModuleCount * kModuleBytes);

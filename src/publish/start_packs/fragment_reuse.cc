@@ -1,6 +1,7 @@
 #include "publish/start_packs/fragment_reuse.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
@@ -34,6 +35,20 @@ struct Container {
       read_bytes = std::min(read_bytes, static_cast<double>(GetFetchedBytes()));
     }
     if (fragments.empty() || fragments.back() != &fragment) fragments.push_back(&fragment);
+  }
+  // For a pack whose blocks would be copied: counts all of each block as read.
+  void CountWholeBlocks(uint64_t pack_hash_prefix) {
+    absl::flat_hash_map<uint32_t, TraceMask> block_traces;
+    read_bytes = 0;
+    for (const Fragment* fragment : fragments) {
+      fragment->VisitKeptExtents([&](const Extent& extent) {
+        const BlockRef& block = *extent.block;
+        if (block.pack.hash.GetPrefix() != pack_hash_prefix) return;
+        TraceMask& readers = block_traces[block.pack_offset];
+        read_bytes += 1.0 * block.stored_size * std::popcount(fragment->traces & ~readers);
+        readers |= fragment->traces;
+      });
+    }
   }
   uint64_t GetFetchedBytes() const { return size * std::popcount(traces); }
   double GetUtilization() const { return read_bytes / static_cast<double>(GetFetchedBytes()); }
@@ -101,17 +116,25 @@ class KeptContainers {
                                               : GroupForPacks(fragments, DeltaSize::kContent)),
         new_layout_ratio_(GetFetchRatio(groups_)) {}
 
+  // From now on, a pack that is left is only added to `copied_packs`, and the extents in it stay.
+  void RecordLeftContainers(absl::flat_hash_set<uint64_t>& copied_packs) {
+    copied_packs_ = &copied_packs;
+  }
+
   // Collects the containers again. Returns the fetched bytes relative to a new layout.
   double UpdateContainers() {
     containers_.clear();
     for (Fragment* fragment : fragments_) {
       fragment->VisitKeptExtents([&](const Extent& extent) {
-        containers_[GetContainerId(kind_, *extent.block)].AddExtent(kind_, extent, *fragment);
+        const uint64_t id = GetContainerId(kind_, *extent.block);
+        if (copied_packs_ != nullptr && copied_packs_->contains(id)) return;
+        containers_[id].AddExtent(kind_, extent, *fragment);
       });
     }
     uint64_t fetched_bytes = 0;
     uint64_t read_bytes = 1;
-    for (const auto& [id, container] : containers_) {
+    for (auto& [id, container] : containers_) {
+      if (copied_packs_ != nullptr) container.CountWholeBlocks(id);
       fetched_bytes += container.GetFetchedBytes();
       read_bytes += static_cast<uint64_t>(container.read_bytes);
     }
@@ -119,13 +142,14 @@ class KeptContainers {
   }
 
   // Leaves the least used containers with matches, until the matches add at most `max_fraction` to
-  // the bytes that the traces would fetch from a new layout.
-  void LimitMatchOverhead(double max_fraction) {
+  // the bytes that the traces would fetch from a new layout. With `counts_copies`, the kept copies
+  // count like matches.
+  void LimitMatchOverhead(double max_fraction, bool counts_copies) {
     UpdateContainers();
     const auto get_overhead_bytes = [&](const Container& container) {
       const double unread_bytes = static_cast<double>(container.GetFetchedBytes()) -
                                   container.read_bytes * new_layout_ratio_;
-      return unread_bytes * container.matched_bytes / container.content_bytes;
+      return unread_bytes * (counts_copies ? 1 : container.matched_bytes / container.content_bytes);
     };
     double excess_bytes = 0;
     double stored_bytes = 0;
@@ -134,7 +158,7 @@ class KeptContainers {
     for (const auto& [id, container] : containers_) {
       stored_bytes += container.read_bytes / std::popcount(container.traces);
       content_bytes += container.content_bytes;
-      if (container.matched_bytes == 0) continue;
+      if (container.matched_bytes == 0 && !counts_copies) continue;
       excess_bytes += get_overhead_bytes(container);
       ranking.emplace_back(container.GetUtilization(), id);
     }
@@ -210,6 +234,10 @@ class KeptContainers {
 
  private:
   void LeaveContainer(uint64_t id) {
+    if (copied_packs_ != nullptr) {
+      copied_packs_->insert(id);
+      return;
+    }
     for (Fragment* fragment : containers_.at(id).fragments) {
       fragment->extent.reset();
       std::erase_if(fragment->matches, [&](const FileExtent& match) {
@@ -223,18 +251,23 @@ class KeptContainers {
   const std::vector<TraceGroup> groups_;  // Of a new layout.
   const double new_layout_ratio_;
   Containers containers_;
+  absl::flat_hash_set<uint64_t>* copied_packs_ = nullptr;
 };
 
 }  // namespace
 
-void SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
-                      RewriteBudget budget) {
-  if (fragments.empty()) return;
+std::set<BlockRef> SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
+                                    RewriteBudget budget, bool may_copy_blocks) {
+  if (fragments.empty()) return {};
   ChooseCopies(fragments);
+  absl::flat_hash_set<uint64_t> copied_packs;
   KeptContainers blocks(ContainerKind::kBlock, fragments);
   KeptContainers packs(ContainerKind::kPack, fragments);
-  blocks.LimitMatchOverhead(kMaxMatchBlockOverhead);
-  packs.LimitMatchOverhead(kMaxMatchPackOverhead);
+  const bool copies_blocks = may_copy_blocks && packs.UpdateContainers() > kMinBlockCopyRatio;
+  if (copies_blocks) packs.RecordLeftContainers(copied_packs);
+  blocks.LimitMatchOverhead(copies_blocks ? kMaxCopiedBlockOverhead : kMaxMatchBlockOverhead,
+                            /*counts_copies=*/copies_blocks);
+  packs.LimitMatchOverhead(kMaxMatchPackOverhead, /*counts_copies=*/false);
   // The least used containers are the cheapest to leave.
   for (const double utilization :
        {kSparseUtilization / 2, kSparseUtilization, kSufficientUtilization}) {
@@ -242,6 +275,15 @@ void SelectKeptCopies(std::span<Fragment* const> fragments, uint64_t pack_bytes,
     packs.LeaveContainers(utilization, budget);
   }
   packs.MergeSmallContainers(pack_bytes, budget);
+  std::set<BlockRef> copied_blocks;
+  for (const Fragment* fragment : fragments) {
+    fragment->VisitKeptExtents([&](const Extent& extent) {
+      if (copied_packs.contains(GetContainerId(ContainerKind::kPack, *extent.block))) {
+        copied_blocks.insert(*extent.block);
+      }
+    });
+  }
+  return copied_blocks;
 }
 
 }  // namespace zenith

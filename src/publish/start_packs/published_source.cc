@@ -1,10 +1,9 @@
 #include "publish/start_packs/published_source.h"
 
 #include <algorithm>
-#include <map>
 
-#include "base/thread_pool.h"
 #include "catalog/listing_cursor.h"
+#include "publish/block_downloader.h"
 #include "publish/spool_file.h"
 #include "publish/tuning.h"
 
@@ -69,39 +68,10 @@ class DownloadedContent : public FileContent {
   const std::string name_;
 };
 
-// The extents in each block of one pack, with their offsets in the spool file.
-using ExtentsByBlock = std::map<BlockRef, std::vector<FileExtent>>;
-
-Status SpoolPack(OriginClient& origin, const ExtentsByBlock& blocks, File& spool) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string pack, origin.GetObject(blocks.begin()->first.pack));
-  for (const auto& [block, extents] : blocks) {
-    ZENITH_ASSIGN_OR_RETURN(
-        const std::string content,
-        DecodeBlock(block, std::string_view(pack).substr(block.pack_offset, block.stored_size)));
-    for (const auto& [spool_offset, extent] : extents) {
-      ZENITH_RETURN_IF_ERROR(spool.WriteAt(
-          spool_offset, std::string_view(content).substr(extent.block_offset, extent.length)));
-    }
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
 std::unique_ptr<Source> OpenPublishedSource(const TreeReader& reader, EntryPtr top) {
   return std::make_unique<PublishedSource>(reader, std::move(top));
-}
-
-Status DownloadExtents(OriginClient& origin, std::span<const FileExtent> extents, File& spool) {
-  std::map<ObjectRef, ExtentsByBlock> blocks_by_pack;
-  for (const FileExtent& next : extents) {
-    blocks_by_pack[next.extent.block->pack][*next.extent.block].push_back(next);
-  }
-  std::vector<const ExtentsByBlock*> packs;
-  packs.reserve(blocks_by_pack.size());
-  for (const auto& [pack, blocks] : blocks_by_pack) packs.push_back(&blocks);
-  return RunInParallel(packs.size(), publish_tuning::kDownloadThreadCount,
-                       [&](size_t index) { return SpoolPack(origin, *packs[index], spool); });
 }
 
 Status DownloadFiles(const DraftStore& draft, std::span<SourceItem* const> items) {
@@ -121,7 +91,8 @@ Status DownloadFiles(const DraftStore& draft, std::span<SourceItem* const> items
     entry.extents.clear();
     entry.extent_pages.clear();
   }
-  return DownloadExtents(draft.origin(), spooled_extents, *spool);
+  return DownloadExtents(draft.origin(), spooled_extents, publish_tuning::kDownloadThreadCount,
+                         std::bind_front(&File::WriteAt, spool));
 }
 
 }  // namespace zenith

@@ -113,6 +113,7 @@ StatusOr<std::vector<MappedTraces>> LoadReleaseTraces(
     if (mapped.model.units().empty()) continue;
     ZENITH_ASSIGN_OR_RETURN(mapped.has_new_profile,
                             HasNewProfile(draft, release, profiles[release]));
+    if (predecessor != nullptr) mapped.succession = {release, predecessor->release};
     memory_bytes += mapped.model.EstimateMemoryBytes();
     releases.push_back(std::move(mapped));
   }

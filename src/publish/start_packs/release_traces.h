@@ -7,6 +7,7 @@
 
 #include "publish/review/draft_store.h"
 #include "publish/start_packs/source_survey.h"
+#include "trace/predecessor_finder.h"
 #include "trace/trace_model.h"
 
 namespace zenith {
@@ -22,6 +23,7 @@ struct MappedTraces {
   std::vector<FileHistory> histories;  // By path index.
   uint64_t release_bytes = 0;          // Of the smallest directory that holds all paths.
   bool has_new_profile = false;
+  std::optional<Succession> succession;  // If it inherits traces.
 };
 
 // Returns the traces in `index`, the `profiles` and the `recorded_profiles` of the releases that

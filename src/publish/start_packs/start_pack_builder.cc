@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "base/bounded_json.h"
 #include "catalog/tree_diff.h"
 #include "publish/start_packs/fragment_copies.h"
 #include "publish/start_packs/fragment_cutter.h"
@@ -14,7 +13,6 @@
 #include "publish/start_packs/fragment_writer.h"
 #include "publish/start_packs/published_source.h"
 #include "publish/start_packs/source_outline.h"
-#include "publish/start_packs/untraced_deltas.h"
 #include "publish/tuning.h"
 #include "trace/release_map.h"
 
@@ -31,21 +29,12 @@ bool HasSplitPiece(std::span<const FileExtent> extents) {
          }) != extents.end();
 }
 
-// The purge of version 0.4.0 would miss a secret that an expired delta has left in a block.
-bool CanPurgeDeltas(OriginClient& origin) {
-  const auto status = ParseBoundedJson(origin.GetServerStatus().value_or(""));
-  return status.ok() && status->contains("can_purge_deltas");
-}
-
 }  // namespace
 
 Status StartPackBuilder::LoadTraces(std::vector<Operation> operations,
                                     std::span<const std::unique_ptr<Source>> sources,
                                     SourceSurvey& survey) {
-  if (options_.start_packs.is_disabled ||
-      survey.content_bytes() <= kMinSourceBlockCount * options_.layout.block_bytes) {
-    return OkStatus();
-  }
+  if (options_.start_packs.is_disabled) return OkStatus();
   auto profiles = survey.TakeProfiles();
   TraceIndex index =
       DecodeTraceIndex(draft_.origin().GetTraceIndex().value_or("")).value_or(TraceIndex());
@@ -150,9 +139,9 @@ Status StartPackBuilder::LayOutRelease(const MappedTraces& traces,
   std::vector<Fragment> fragments = CutFragments(traces, files, options_);
   const int thread_count = options_.GetReaderThreadCount();
   ZENITH_RETURN_IF_ERROR(FindFragmentCopies(draft_, thread_count, fragments));
-  if (MayWriteDeltas()) {
-    AddUntracedFragments(traces, files, fragments);
-    ZENITH_RETURN_IF_ERROR(FindFragmentMatches(draft_, thread_count, fragments));
+  if (delta_finder_.IsEnabled()) {
+    ZENITH_RETURN_IF_ERROR(
+        FindFragmentMatches(draft_.reader(), delta_finder_, thread_count, fragments));
   }
   ZENITH_RETURN_IF_ERROR(RemoveLostExtents(draft_.origin(), fragments));
 
@@ -161,66 +150,53 @@ Status StartPackBuilder::LayOutRelease(const MappedTraces& traces,
   std::vector<Fragment*> distinct_fragments;
   std::vector<const Fragment*> originals;  // By the index in `fragments`.
   for (Fragment& fragment : fragments) {
-    Fragment* original = &fragment;
-    if (fragment.traces != 0) {
-      const uint64_t alignment =
-          fragment.matches.empty() ? 0 : 1 + fragment.offset % kScanWindowBytes;
-      original =
-          fragments_by_content.try_emplace({fragment.hash, alignment}, &fragment).first->second;
-    }
+    const uint64_t alignment =
+        fragment.matches.empty() ? 0 : 1 + fragment.offset % kScanWindowBytes;
+    Fragment* original =
+        fragments_by_content.try_emplace({fragment.hash, alignment}, &fragment).first->second;
     if (original == &fragment) distinct_fragments.push_back(&fragment);
     original->traces |= fragment.traces;
     original->order = std::min(original->order, fragment.order);
     originals.push_back(original);
   }
-  ZENITH_RETURN_IF_ERROR(SelectKeptExtents(distinct_fragments, traces.release_bytes, is_repack));
-  ZENITH_RETURN_IF_ERROR(StoreFragments(std::move(distinct_fragments)));
+  ZENITH_RETURN_IF_ERROR(StoreFragments(distinct_fragments, traces.release_bytes, is_repack));
   for (auto next_original = originals.begin(); const Fragment& fragment : fragments) {
     const Fragment& original = **next_original++;
-    if (!original.extent && original.matches.empty()) continue;
     for (const auto& [offset, extent] :
          ListDeltaExtents(original.matches, original.offset, original.extent.value_or(Extent()))) {
       fragment.piece->piece.start_extents.push_back(
           {offset - original.offset + fragment.offset - fragment.piece->offset, extent});
     }
-    if (fragment.traces != 0) stats_.traced_bytes += fragment.size;
+    stats_.traced_bytes += fragment.size;
     stats_.matched_bytes += CountMatchedBytes(original.matches);
   }
   return OkStatus();
 }
 
-bool StartPackBuilder::MayWriteDeltas() {
-  if (options_.start_packs.are_deltas_disabled) return false;
-  if (!can_origin_purge_deltas_) can_origin_purge_deltas_ = CanPurgeDeltas(draft_.origin());
-  return *can_origin_purge_deltas_;
+std::map<std::string, std::string> StartPackBuilder::ListPredecessors() const {
+  std::map<std::string, std::string> predecessors;
+  for (const MappedTraces& traces : releases_) {
+    if (traces.succession)
+      predecessors[traces.succession->release] = traces.succession->predecessor;
+  }
+  return predecessors;
 }
 
-Status StartPackBuilder::SelectKeptExtents(std::span<Fragment* const> fragments,
-                                           uint64_t release_bytes, bool is_repack) const {
+Status StartPackBuilder::StoreFragments(std::span<Fragment* const> fragments,
+                                        uint64_t release_bytes, bool is_repack) {
   RewriteBudget budget{.general_bytes = is_repack ? static_cast<double>(release_bytes) : 0,
                        .reserve_bytes = kMaxMovedFraction * release_bytes};
-  std::vector<Fragment*> traced_fragments;
-  for (Fragment* fragment : fragments) {
-    if (fragment->traces == 0) continue;
-    traced_fragments.push_back(fragment);
+  for (const Fragment* fragment : fragments) {
     if (fragment->copies.empty()) {
       budget.general_bytes += kRewriteRatio * static_cast<double>(fragment->GetLiteralBytes());
     }
   }
-  SelectKeptCopies(traced_fragments, options_.layout.pack_bytes, budget);
-  for (int round = 0; round < kMaxMatchRemovalRounds; ++round) {
-    if (!RemoveSparseUntracedMatches(fragments)) break;
-  }
-  return PreserveFragmentWindows(fragments, options_.GetReaderThreadCount());
-}
-
-// An untraced piece that is no delta is left to the ordinary packs.
-Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments) {
-  std::erase_if(fragments, [](const Fragment* fragment) {
-    return fragment->extent || fragment->GetLiteralBytes() == 0 ||
-           (fragment->traces == 0 && fragment->matches.empty());
-  });
+  const std::set<BlockRef> copied_blocks =
+      SelectKeptCopies(fragments, options_.layout.pack_bytes, budget,
+                       /*may_copy_blocks=*/!is_repack);
+  ZENITH_RETURN_IF_ERROR(PreserveFragmentWindows(fragments, options_.GetReaderThreadCount()));
   for (const Fragment* fragment : fragments) {
+    if (!fragment->HasNewBytes()) continue;
     const uint64_t size = fragment->GetLiteralBytes();
     stats_.start_block_bytes += size;
     if (!fragment->IsWholePiece()) continue;
@@ -229,7 +205,12 @@ Status StartPackBuilder::StoreFragments(std::vector<Fragment*> fragments) {
   LayoutOptions layout = options_.layout;
   layout.zstd_level = std::max(layout.zstd_level, options_.start_packs.zstd_level);
   PackWriter pack_writer(layout, options_.thread_count, pack_consumer_);
-  return WriteFragments(fragments, layout.block_bytes, pack_writer);
+  ZENITH_ASSIGN_OR_RETURN(
+      const uint64_t copied_bytes,
+      WriteFragments(draft_.origin(), fragments, copied_blocks, layout.block_bytes, pack_writer));
+  stats_.start_block_bytes += copied_bytes;
+  stats_.rewritten_bytes += copied_bytes;
+  return OkStatus();
 }
 
 }  // namespace zenith

@@ -18,11 +18,12 @@ namespace zenith {
 class StartPackBuilder {
  public:
   StartPackBuilder(const DraftStore& draft, const PublishOptions& options,
-                   const BatchReader& batch_reader, PackWriter::PackConsumer pack_consumer,
-                   PublishStats& stats)
+                   const BatchReader& batch_reader, DeltaFinder& delta_finder,
+                   PackWriter::PackConsumer pack_consumer, PublishStats& stats)
       : draft_(draft),
         options_(options),
         batch_reader_(batch_reader),
+        delta_finder_(delta_finder),
         pack_consumer_(std::move(pack_consumer)),
         stats_(stats) {}
 
@@ -35,23 +36,24 @@ class StartPackBuilder {
   // the argument for AttachTracedFiles. A file that several releases read belongs to the first.
   StatusOr<TracedFiles> BuildStartPacks(const PathChange& change, Source& source);
 
+  // Maps the path of each release that inherits traces to that of its predecessor.
+  std::map<std::string, std::string> ListPredecessors() const;
+
  private:
   Status DownloadTracedFiles(const TreePath& path, TracedFiles& files) const;
   StatusOr<bool> KeepPublishedLayout(std::span<TracedFile* const> files) const;
   Status LayOutRelease(const MappedTraces& traces, std::span<TracedFile* const> files,
                        bool is_repack);
-  bool MayWriteDeltas();
-  Status SelectKeptExtents(std::span<Fragment* const> fragments, uint64_t release_bytes,
-                           bool is_repack) const;
-  Status StoreFragments(std::vector<Fragment*> fragments);
+  Status StoreFragments(std::span<Fragment* const> fragments, uint64_t release_bytes,
+                        bool is_repack);
 
   const DraftStore& draft_;
   const PublishOptions& options_;
   const BatchReader& batch_reader_;
+  DeltaFinder& delta_finder_;
   const PackWriter::PackConsumer pack_consumer_;
   PublishStats& stats_;
   std::vector<MappedTraces> releases_;
-  std::optional<bool> can_origin_purge_deltas_;
 };
 
 }  // namespace zenith

@@ -132,7 +132,7 @@ Status ReadTracedFiles(const DraftStore& draft, const BatchReader& reader, int t
   ZENITH_ASSIGN_OR_RETURN(EntryPtr base, draft.LookUpBase(path));
   SelectingSource selected(source, path, files);
   BaseTreeWalker base_walker(draft.reader(), std::move(base), path, /*is_sparse=*/true);
-  BatchStream batches(selected, base_walker, reader, thread_count);
+  BatchStream batches(selected, base_walker, /*predecessor_walker=*/nullptr, reader, thread_count);
   PathTracker tracker(path);
   while (true) {
     ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<Batch> batch, batches.ReadNextBatch());

@@ -48,7 +48,7 @@ class StartPackFixture : public PublishFixture {
   // Returns whether the tree has changed.
   bool Publish(const std::string& release, PathChange::Type type = PathChange::Type::kPut) {
     stats_ = std::make_unique<PublishStats>();
-    options_.changes = {{type, {release}, source_.path()}};
+    options_.changes = {{type, ParseTreePath(release).value(), source_.path()}};
     const StatusOr<CommitReply> reply = PublishChanges(origin_, options_, *stats_);
     EXPECT_TRUE(reply.ok()) << reply.status();
     if (!reply.ok()) return false;
