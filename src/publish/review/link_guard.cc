@@ -82,44 +82,30 @@ class BrokenLinkFinder {
   }
 
   // Checks the links anywhere in the tree that have the name of a removed entry in their target.
-  // Each level is read concurrently.
+  // Each level is read concurrently. An inlined directory is searched with its catalog, so memory
+  // holds only the directories that have catalogs of their own.
   Status SearchTopLevels() {
     if (removal_scopes_.empty()) return OkStatus();
-    std::vector<std::pair<TreePath, Entry>> level = {{{}, *change_.after}};
+    std::vector<Directory> level = {{{}, change_.after->listing}};
+    std::map<size_t, Level> deeper_levels;  // By the size of their paths.
     size_t directory_count = 0;
     uint64_t remaining_entry_count = kMaxSearchedEntryCount;
-    for (size_t depth = 0; !level.empty() && !description_; ++depth) {
+    for (size_t depth = 0; (!level.empty() || !deeper_levels.empty()) && !description_; ++depth) {
       directory_count += std::min(level.size(), kMaxLevelDirectoryCount);
       const bool samples_next_level =
           depth + 1 < removed_depth_ || directory_count < kMaxSearchedDirectoryCount;
-      std::vector<std::vector<Entry>> children(level.size());
-      RunInParallel(level.size(), kListingThreadCount, [&](size_t index) {
-        const auto visit = [&](const Entry& child) {
-          if (!child.is_file()) children[index].push_back(child);
-          return true;
-        };
-        // A lost catalog of another directory must not prevent the removal.
-        change_.reader.ListDirectory(level[index].second, 0, visit).IgnoreError();
-        return OkStatus();
-      }).IgnoreError();
-      const auto parents = std::exchange(level, {});
-      for (size_t index = 0; index < parents.size(); ++index) {
-        for (const Entry& child : children[index]) {
-          const TreePath path = JoinTreePaths(parents[index].first, {&child.name, 1});
-          if (child.is_symlink()) {
-            if (HasRemovedName(path, child))
-              ZENITH_RETURN_IF_ERROR(CheckLink(path, child, Scope::kAbove));
-            continue;
-          }
-          const uint64_t name_count = child.listing->name_count();
-          if (name_count == 0) continue;
-          if (name_count <= remaining_entry_count && depth < kMaxSearchedDepth) {
-            remaining_entry_count -= name_count;
-            level.emplace_back(path, child);
-          } else if (samples_next_level && level.size() < kMaxLevelDirectoryCount &&
-                     name_count <= kMaxLevelNameCount) {
-            level.emplace_back(path, child);
-          }
+      ZENITH_RETURN_IF_ERROR(SearchLevel(std::exchange(level, {}), deeper_levels));
+      Level next_level = std::move(deeper_levels[depth + 1]);
+      deeper_levels.erase(depth + 1);
+      remaining_entry_count -= std::min(remaining_entry_count, next_level.inlined_name_count);
+      for (Directory& directory : next_level.directories) {
+        const uint64_t name_count = directory.listing->name_count();
+        if (name_count <= remaining_entry_count && depth < kMaxSearchedDepth) {
+          remaining_entry_count -= name_count;
+          level.push_back(std::move(directory));
+        } else if (samples_next_level && level.size() < kMaxLevelDirectoryCount &&
+                   name_count <= kMaxLevelNameCount) {
+          level.push_back(std::move(directory));
         }
       }
     }
@@ -127,6 +113,57 @@ class BrokenLinkFinder {
   }
 
  private:
+  struct Directory {
+    TreePath path;
+    ListingPtr listing;
+  };
+  struct Level {
+    std::vector<Directory> directories;  // Those with catalogs of their own.
+    uint64_t inlined_name_count = 0;     // Of the others, which are searched already.
+  };
+  struct Findings {
+    std::map<size_t, Level> levels;
+    std::vector<std::pair<TreePath, Entry>> links;
+  };
+
+  Status SearchLevel(const std::vector<Directory>& level, std::map<size_t, Level>& deeper_levels) {
+    std::vector<Findings> findings(level.size());
+    RunInParallel(level.size(), kListingThreadCount, [&](size_t index) {
+      SearchListing(level[index], findings[index]);
+      return OkStatus();
+    }).IgnoreError();
+    for (auto& [levels, links] : findings) {
+      for (const auto& [path, link] : links) {
+        ZENITH_RETURN_IF_ERROR(CheckLink(path, link, Scope::kAbove));
+      }
+      for (auto& [depth, found] : levels) {
+        deeper_levels[depth].inlined_name_count += found.inlined_name_count;
+        std::ranges::move(found.directories, back_inserter(deeper_levels[depth].directories));
+      }
+    }
+    return OkStatus();
+  }
+
+  void SearchListing(const Directory& directory, Findings& findings) const {
+    const auto visit = [&](const Entry& child) {
+      if (child.is_file()) return true;
+      TreePath path = JoinTreePaths(directory.path, {&child.name, 1});
+      if (child.is_symlink()) {
+        if (HasRemovedName(path, child)) findings.links.emplace_back(std::move(path), child);
+      } else if (Level& level = findings.levels[path.size()]; child.listing->shards().empty()) {
+        level.inlined_name_count += child.listing->name_count();
+        SearchListing({std::move(path), child.listing}, findings);
+      } else {
+        level.directories.push_back({std::move(path), child.listing});
+      }
+      return true;
+    };
+    // A lost catalog of another directory must not prevent the removal.
+    change_.reader
+        .ListDirectory({.type = EntryType::kDirectory, .listing = directory.listing}, 0, visit)
+        .IgnoreError();
+  }
+
   Status RecordRemovals(const TreePath& release_path, const Entry& before, const Entry& after) {
     const auto visit = [&](const TreePath& suffix, const Entry* old_entry, const Entry* entry) {
       if (entry == nullptr) removal_scopes_[suffix.back()].insert(release_path);
