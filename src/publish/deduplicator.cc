@@ -56,6 +56,7 @@ Deduplicator::Deduplicator(const ReuseOptions& reuse_options, const LayoutOption
     : policy_(reuse_options),
       block_bytes_(layout_options.block_bytes),
       region_bytes_(layout_options.pack_bytes * kTypicalCompressionRatio),
+      restart_bytes_(layout_options.restart_bytes),
       pack_writer_(pack_writer),
       assembler_(assembler),
       stats_(stats),
@@ -214,6 +215,11 @@ PlannedExtent Deduplicator::WritePiece(const Piece& piece, int decision, uint64_
   } else {
     if (local.location.block != nullptr || !piece.copies.empty()) {
       stats_.rewritten_bytes += piece.bytes.size();
+    }
+    // A small publish is cheap to repeat, and keeps its few packs full.
+    if (written_bytes_ >= restart_bytes_ / 2 &&
+        piece.hash.GetPrefix() % restart_bytes_ < piece.bytes.size()) {
+      pack_writer_.Restart();
     }
     local.location = pack_writer_.AddPiece(piece.bytes, file_size);
     local.written_position = written_bytes_;

@@ -53,6 +53,7 @@ class Deduplicator {
   // positions of these sizes stand in for them.
   const uint64_t block_bytes_;
   const uint64_t region_bytes_;
+  const uint64_t restart_bytes_;
   PackWriter& pack_writer_;
   TreeAssembler& assembler_;
   PublishStats& stats_;

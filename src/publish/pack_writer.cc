@@ -58,15 +58,25 @@ PieceLocation PackWriter::AppendToSharedBlock(Stream& stream, std::string_view b
   return {shared_block.block, block_offset};
 }
 
-std::shared_ptr<PendingBlock> PackWriter::AddStoredBlock(const BlockRef& block,
-                                                         std::string stored) {
+std::shared_ptr<PendingBlock> PackWriter::AddStoredBlock(const BlockRef& block, std::string stored,
+                                                         uint64_t file_size) {
   auto pending = std::make_shared<PendingBlock>(PendingBlock{block});
-  QueueBlock(GetStream(kOwnBlockFileSize), pending).set_value(std::move(stored));
+  QueueBlock(GetStream(file_size), pending).set_value(std::move(stored));
   return pending;
 }
 
 void PackWriter::EndPacks() {
   for (Stream& stream : streams_) stream.boundary = Boundary::kEndOfPack;
+}
+
+void PackWriter::Restart() {
+  for (Stream& stream : streams_) {
+    if (stream.shared_block.block != nullptr) {
+      CompressBlock(stream, std::exchange(stream.shared_block, {}));
+    }
+    stream.skipped_bytes = 0;
+  }
+  EndPacks();
 }
 
 bool PackWriter::IsResolved(const PendingBlock& block) {

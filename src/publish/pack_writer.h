@@ -18,6 +18,9 @@ struct LayoutOptions {
   uint64_t block_bytes = 128 * kKiB;  // Of content; also the mean size of a large file's chunks.
   uint64_t pack_bytes = 2 * kMiB;     // Stored.
   int zstd_level = 3;
+  // The mean content between the pieces at which all packs end. A publish that is repeated with a
+  // changed source thus writes the same packs again from the next of those on.
+  uint64_t restart_bytes = 128 * kMiB;
   // Workers decompress real software 22% faster at level 3, but fetch 10% more bytes, so it is off.
   // It suits workers with few cores on a fast network (journal/cold-start-cpu.md).
   bool has_raw_literals = false;
@@ -55,9 +58,9 @@ class PackWriter {
   // Likewise for the literals of a delta. The next release usually replaces them, so they share
   // blocks and packs only with each other.
   PieceLocation AddLiterals(std::string_view bytes);
-  // Copies a published block without a change, so that it keeps its hash. It is packed like a piece
-  // with kOwnBlockFileSize.
-  std::shared_ptr<PendingBlock> AddStoredBlock(const BlockRef& block, std::string stored);
+  // Likewise for a published block, which stays as it is and thus keeps its hash.
+  std::shared_ptr<PendingBlock> AddStoredBlock(const BlockRef& block, std::string stored,
+                                               uint64_t file_size);
   // Notes that the next piece of the source is stored elsewhere.
   void SkipPiece(uint64_t size, uint64_t file_size);
   // True if a piece of this size shares its block with its neighbors.
@@ -67,6 +70,9 @@ class PackWriter {
 
   // Makes the next block of each kind begin a pack.
   void EndPacks();
+
+  // Ends all blocks and packs, so that the later ones depend on no earlier call.
+  void Restart();
 
   // True if ResolveBlock would neither wait nor end a pack early.
   static bool IsResolved(const PendingBlock& block);

@@ -63,6 +63,18 @@ TEST_F(PublisherTest, ZerosThatSpanSegmentsNeedNoBlock) {
   EXPECT_LE(stats_->new_bytes, kMiB + 99);
 }
 
+TEST_F(PublisherTest, UncommittedPacksServeAChangedSource) {
+  options_.layout.restart_bytes = 512 * kKiB;
+  WriteRandomFiles("modules", 1000, 8000);
+  origin_.SetCommitError(UnavailableError("interrupted"));
+  ASSERT_FALSE(Publish("a").ok());
+  origin_.SetCommitError(OkStatus());
+  WriteRandomFiles("added", 3, 5000);
+  ASSERT_OK(Publish("a"));
+  ExpectPublishedFiles("a");
+  EXPECT_LE(stats_->uploaded_pack_bytes, 1000 * 8000 / 4);
+}
+
 TEST_F(PublisherTest, UnchangedTreeUploadsNothing) {
   WriteRandomFiles("small", 300, 2000);
   WriteFile("large", MakeRandomBytes(9 * kMiB));

@@ -136,7 +136,8 @@ Status WriteBlocks(OriginClient& origin, std::span<StartBlock> blocks, PackWrite
     if (block.original == nullptr) {
       ZENITH_RETURN_IF_ERROR(WriteBlock(block, pack_writer));
     } else if (std::string& stored = stored_blocks.at(*block.original); !stored.empty()) {
-      block.pending = pack_writer.AddStoredBlock(*block.original, std::move(stored));
+      block.pending = pack_writer.AddStoredBlock(*block.original, std::move(stored),
+                                                 PackWriter::kOwnBlockFileSize);
     }
   }
   return OkStatus();

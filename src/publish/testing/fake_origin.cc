@@ -52,6 +52,7 @@ StatusOr<CommitReply> FakeOrigin::Commit(std::vector<Operation> operations,
                                          std::span<const UploadObject> last_objects,
                                          std::optional<uint64_t> /*base_revision*/) {
   ZENITH_RETURN_IF_ERROR(Upload(last_objects));
+  ZENITH_RETURN_IF_ERROR(commit_error_);
   for (const Operation& operation : operations) {
     if (!operation.AddsContent()) continue;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LoadRoot(operation.root_catalog));

@@ -59,6 +59,8 @@ class FakeOrigin : public OriginClient {
   void SetTraceIndex(std::string encoded) { trace_index_ = std::move(encoded); }
   // Makes every later upload fail.
   void SetUploadError(Status error) { upload_error_ = std::move(error); }
+  // Likewise for commits, after their upload.
+  void SetCommitError(Status error) { commit_error_ = std::move(error); }
 
  private:
   void IndexExtent(const Extent& extent, std::string_view block_content);
@@ -71,6 +73,7 @@ class FakeOrigin : public OriginClient {
   Manifest manifest_;
   std::map<Hash, std::vector<Extent>> copies_;
   Status upload_error_;
+  Status commit_error_;
   std::string trace_index_;
   std::atomic<uint64_t> range_bytes_ = 0;
 };
