@@ -88,6 +88,7 @@ nlohmann::json DescribeStats(const PublishStats& stats, Duration elapsed) {
       {"traced_bytes", stats.traced_bytes.load()},
       {"start_block_bytes", stats.start_block_bytes.load()},
       {"matched_bytes", stats.matched_bytes.load()},
+      {"compacted_pack_bytes", stats.compacted_pack_bytes.load()},
       {"uploaded_objects", stats.uploaded_object_count.load()},
       {"uploaded_bytes", GetUploadedBytes(stats)},
       {"uploaded_pack_bytes", stats.uploaded_pack_bytes.load()},
@@ -103,12 +104,18 @@ std::string FormatStartPacks(const PublishStats& stats) {
 }
 
 void PrintRepackStats(const PublishStats& stats, bool dry_run) {
-  if (stats.traced_bytes == 0) {
-    fmt::print("found no trace or profile that start packs would help\n");
-    return;
+  std::string text = stats.traced_bytes == 0
+                         ? "found no trace or profile that start packs would help"
+                         : FormatStartPacks(stats);
+  if (stats.compacted_pack_bytes > 0) {
+    text +=
+        fmt::format("; replaced {} of sparse packs", FormatByteSize(stats.compacted_pack_bytes));
   }
-  fmt::print("{}; {} {}\n", FormatStartPacks(stats), dry_run ? "would upload" : "uploaded",
-             FormatByteSize(GetUploadedBytes(stats)));
+  if (stats.traced_bytes + stats.compacted_pack_bytes > 0) {
+    text += fmt::format("; {} {}", dry_run ? "would upload" : "uploaded",
+                        FormatByteSize(GetUploadedBytes(stats)));
+  }
+  fmt::print("{}\n", text);
 }
 
 void PrintStats(const PublishStats& stats, bool dry_run) {

@@ -87,7 +87,8 @@ StatusOr<int> RunRepack(RepackOptions& options) {
 }
 
 const CommandRegistration kRegistration(
-    "repack", "Lay out a published release again, as its jobs read it", [](Command& command) {
+    "repack", "Lay out a published release again, as its jobs read it and without unused bytes",
+    [](Command& command) {
       auto options = std::make_shared<RepackOptions>();
       options->publish.start_packs.zstd_level = kZstdLevel;
       AddCommitOptions(command, options->commit);
@@ -99,6 +100,8 @@ const CommandRegistration kRegistration(
           .AddOption("--mount", options->mount_point,
                      "The mount that TEST uses (default: that of its program, or the only one)")
           .SetValueName("DIR");
+      command.AddFlag("--compact", options->publish.compacts_shared_packs,
+                      "Replace sparse packs without checking that no other path uses them");
       command.AddFlag("-q,--quiet", options->quiet, "Print no progress");
       AddTuningOptions(command, options->publish);
       command.AddExample("zenith repack http://origin:8000 sw/v2 --key publisher.key");

@@ -33,6 +33,8 @@ struct PublishStats : ChangeSummary {
   Counter start_block_bytes = 0;  // Stored in new start blocks.
   Counter matched_bytes = 0;      // Of deltas, and kept in the blocks of their predecessors.
 
+  Counter compacted_pack_bytes = 0;  // The size of the packs that a compaction replaces.
+
   // Objects that the origin lacked. A dry run counts them without sending them.
   Counter uploaded_object_count = 0;
   Counter uploaded_pack_bytes = 0;

@@ -10,6 +10,7 @@
 #include "catalog/revision_index.h"
 #include "format/catalog_codec.h"
 #include "publish/batch_stream.h"
+#include "publish/compaction/compactor.h"
 #include "publish/deduplicator.h"
 #include "publish/modes.h"
 #include "publish/object_uploader.h"
@@ -108,6 +109,9 @@ class ChangePreparer {
       ZENITH_ASSIGN_OR_RETURN(
           operations[index].root_catalog,
           WriteSource(change, *AttachTracedFiles(*filtered, change.path, traced_files)));
+      if (change.type != PathChange::Type::kRepack) continue;
+      ZENITH_RETURN_IF_ERROR(
+          CompactPacks(change.path, traced_files, operations[index].root_catalog));
     }
     return InsertGuards(std::move(operations));
   }
@@ -252,7 +256,11 @@ class ChangePreparer {
     return [this](const ObjectRef& ref, std::string bytes) -> Status {
       const auto kind =
           IsExtentPage(bytes) ? UploadObject::Kind::kExtentPage : UploadObject::Kind::kCatalog;
-      if (kind == UploadObject::Kind::kCatalog) ZENITH_RETURN_IF_ERROR(draft_.writer()(ref, bytes));
+      // Only a compaction reads the extent pages of a draft.
+      if (kind == UploadObject::Kind::kCatalog ||
+          options_.changes.front().type == PathChange::Type::kRepack) {
+        ZENITH_RETURN_IF_ERROR(draft_.writer()(ref, bytes));
+      }
       uploader_.AddObject(kind, ref, std::move(bytes));
       return OkStatus();
     };
@@ -293,6 +301,22 @@ class ChangePreparer {
     ZENITH_RETURN_IF_ERROR(deduplicator.Finish());
     pack_writer.Finish();
     return assembler.Finish();
+  }
+
+  // `root_catalog` is to replace `path`.
+  Status CompactPacks(const TreePath& path, const TracedFiles& traced_files,
+                      ObjectRef& root_catalog) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr top, base_reader_.LoadRoot(root_catalog));
+    CompactionScope scope{path, *top, {}, options_.compacts_shared_packs};
+    ZENITH_ASSIGN_OR_RETURN(scope.kept_extents,
+                            ListWholeCopies(base_reader_, top, path, traced_files));
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<SparsePack> packs, SelectSparsePacks(draft_, scope));
+    if (packs.empty()) return OkStatus();
+    for (const SparsePack& next : packs) stats_.compacted_pack_bytes += next.pack.size;
+    PackWriter pack_writer(options_.layout, options_.thread_count, GetPackConsumer());
+    ZENITH_ASSIGN_OR_RETURN(root_catalog,
+                            CompactTree(draft_, top, packs, pack_writer, GetCatalogWriter()));
+    return OkStatus();
   }
 
   const DraftStore& draft_;

@@ -34,7 +34,7 @@ struct PathChange {
     kSymlink,  // Makes `path` a symlink whose target is `source`.
     kRemove,
     kMerge,   // Applies the differences between the base revision and the tree of `open_source`.
-    kRepack,  // Builds start packs for the published tree at `path`, and changes nothing else.
+    kRepack,  // Builds start packs for the published tree at `path`, and compacts its packs.
   };
 
   bool HasSource() const { return type != Type::kSymlink && type != Type::kRemove; }
@@ -61,6 +61,7 @@ struct PublishOptions {
   bool move_tags = false;           // Whether a tag may exist already.
   bool dry_run = false;             // Must match the OriginClient.
   bool are_deltas_disabled = false;
+  bool compacts_shared_packs = false;  // Whether a repack ignores the files at other paths.
   int thread_count = 1;
   FilterOptions filter;
   ReviewOptions review;

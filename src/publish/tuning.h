@@ -209,4 +209,17 @@ inline constexpr uint64_t kLiteralBlockDivisor = 4;
 // Removing the matches in one block can make another block sparse.
 inline constexpr int kMaxMatchRemovalRounds = 8;
 
+// Compaction.
+
+// A tree is compacted if its packs hold more than the first multiple of its content, until the
+// second holds.
+inline constexpr double kCompactionRatio = 1.35;
+inline constexpr double kCompactedRatio = 1.15;
+// A pack of which the tree uses this fraction stays, and such a block is copied unchanged.
+inline constexpr double kCompactUtilization = 0.85;
+// About 250 GB of content, and 1 GB of memory.
+inline constexpr size_t kMaxCompactedBlockCount = 2'000'000;
+// The entries outside the tree that are searched for other users of its packs. About 100 MB.
+inline constexpr uint64_t kMaxOtherEntryCount = 2'000'000;
+
 }  // namespace zenith::publish_tuning

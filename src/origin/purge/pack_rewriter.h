@@ -7,16 +7,12 @@
 #include <tuple>
 #include <vector>
 
+#include "catalog/block_ranges.h"
 #include "catalog/purge_list.h"
 #include "origin/purge/content_scanner.h"
 
 namespace zenith {
 
-// Byte ranges in the content of the blocks of one pack, as a map from their begin to their end.
-using BlockRanges = std::map<BlockRef, std::map<uint32_t, uint32_t>>;
-
-// Merges the range of `extent`, which has a block, with those that it touches.
-void AddRange(const Extent& extent, BlockRanges& ranges);
 bool OverlapsRange(const Extent& extent, const BlockRanges& ranges);
 
 // For each block of one pack, the offset and length of each extent with its file's content hash.

@@ -19,25 +19,8 @@ class UntracedDeltasTest : public StartPackFixture {
     }
   }
 
-  void RemoveFile(const std::string& path) {
-    std::filesystem::remove(source_.GetPath(path));
-    files_.erase(path);
-  }
-
-  void ReplaceBytes(const std::string& path, uint64_t offset, uint64_t old_size, uint64_t size) {
-    WriteFile(path, std::string(files_.at(path)).replace(offset, old_size, MakeRandomBytes(size)));
-  }
-
   void ChangePrefixes(uint64_t size = 20) {
     for (const auto& [path, content] : files_) ReplaceBytes(path, 100, 20, size);
-  }
-
-  Fetched FetchRelease(const std::string& release) {
-    Profile profile;
-    for (const auto& [path, content] : files_) {
-      profile.push_back({path, content.size(), 0, content.size()});
-    }
-    return GetFetched(release, profile);
   }
 };
 

@@ -32,10 +32,6 @@ class DeltasTest : public StartPackFixture {
     Repack("v1");
   }
 
-  void ReplaceBytes(const std::string& path, uint64_t offset, uint64_t old_size, uint64_t size) {
-    WriteFile(path, std::string(files_.at(path)).replace(offset, old_size, MakeRandomBytes(size)));
-  }
-
   void ChangePrefixes(uint64_t size = 20) {
     for (const std::string& path : traced_paths_) ReplaceBytes(path, 5000, 20, size);
   }

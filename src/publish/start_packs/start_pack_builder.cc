@@ -21,11 +21,14 @@ namespace {
 
 using namespace publish_tuning;
 
-// Without start blocks, only a piece that precedes zeros or the end of a file shares its block.
+// Without start blocks, only a piece that precedes zeros or the end of a file shares its block, or
+// one that is a delta. Its extents rarely meet at a page boundary, except at its scan window.
 bool HasSplitPiece(std::span<const FileExtent> extents) {
   return std::ranges::adjacent_find(extents, [](const FileExtent& left, const FileExtent& right) {
            return left.extent.block && right.extent.block &&
-                  left.extent.length < left.extent.block->content_size;
+                  left.extent.length < left.extent.block->content_size &&
+                  right.file_offset % kTracePageBytes == 0 &&
+                  left.extent.length != kScanWindowBytes && right.extent.length != kScanWindowBytes;
          }) != extents.end();
 }
 

@@ -6,6 +6,7 @@
 
 #include "publish/batch_stream.h"
 #include "publish/start_packs/path_tracker.h"
+#include "trace/path_lookup.h"
 
 namespace zenith {
 namespace {
@@ -150,6 +151,29 @@ Status ReadTracedFiles(const DraftStore& draft, const BatchReader& reader, int t
 std::unique_ptr<Source> AttachTracedFiles(Source& source, const TreePath& path,
                                           const TracedFiles& files) {
   return std::make_unique<AttachingSource>(source, path, files);
+}
+
+StatusOr<std::vector<Extent>> ListWholeCopies(const TreeReader& reader, const EntryPtr& top,
+                                              const TreePath& path, const TracedFiles& files) {
+  std::vector<Extent> copies;
+  PathLookup lookup(reader, top);
+  const std::string top_path = FormatTreePath(path).substr(1);
+  for (const auto& [file_path, file] : files) {
+    for (const auto& [offset, size, piece] : file.pieces) {
+      uint64_t gap_offset = 0;  // Of the first byte that no start block holds.
+      for (const FileExtent& next : piece.start_extents) {
+        if (next.file_offset == gap_offset) gap_offset += next.extent.length;
+      }
+      if (piece.start_extents.empty() || gap_offset == size) continue;
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                              lookup.FindEntry(GetRelativePath(file_path, top_path)));
+      ZENITH_ASSIGN_OR_RETURN(const auto extents,
+                              reader.GetExtents(*entry, offset + gap_offset, 1));
+      const Extent& part = extents.front().extent;
+      copies.push_back({part.block, static_cast<uint32_t>(part.block_offset - gap_offset), size});
+    }
+  }
+  return copies;
 }
 
 }  // namespace zenith

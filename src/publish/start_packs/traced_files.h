@@ -29,4 +29,9 @@ Status ReadTracedFiles(const DraftStore& draft, const BatchReader& reader, int t
 std::unique_ptr<Source> AttachTracedFiles(Source& source, const TreePath& path,
                                           const TracedFiles& files);
 
+// Returns the whole copy of each piece of `files` that start blocks have split. Later publishes
+// find the piece by it. `top` is the tree with those files, which is published at `path`.
+StatusOr<std::vector<Extent>> ListWholeCopies(const TreeReader& reader, const EntryPtr& top,
+                                              const TreePath& path, const TracedFiles& files);
+
 }  // namespace zenith

@@ -28,6 +28,15 @@ class StartPackFixture : public PublishFixture {
     WriteFile("lib/b.so", MakeRandomBytes(kLibraryBytes));
   }
 
+  void RemoveFile(const std::string& path) {
+    std::filesystem::remove(source_.GetPath(path));
+    files_.erase(path);
+  }
+
+  void ReplaceBytes(const std::string& path, uint64_t offset, uint64_t old_size, uint64_t size) {
+    WriteFile(path, std::string(files_.at(path)).replace(offset, old_size, MakeRandomBytes(size)));
+  }
+
   // Reads one page in every `stride`, from the last to the first.
   Profile MakeProfile(const std::string& path, uint64_t stride, uint64_t first_page = 0) {
     Profile profile;
@@ -36,6 +45,14 @@ class StartPackFixture : public PublishFixture {
       profile.push_back({path, size, offset, std::min(kPageBytes, size - offset)});
     }
     std::ranges::reverse(profile);
+    return profile;
+  }
+
+  Profile MakeFullProfile() const {
+    Profile profile;
+    for (const auto& [path, content] : files_) {
+      profile.push_back({path, content.size(), 0, content.size()});
+    }
     return profile;
   }
 
@@ -77,6 +94,10 @@ class StartPackFixture : public PublishFixture {
       }
     }
     return fetched;
+  }
+
+  Fetched FetchRelease(const std::string& release) {
+    return GetFetched(release, MakeFullProfile());
   }
 
   const TreeReader reader_{origin_.objects().GetLoader()};

@@ -1,0 +1,51 @@
+"""After `zenith repack` and gc, the servers store little more than the files that remain."""
+
+import json
+import random
+
+from harness.repositories import check_directory, list_objects
+from test_purge import SECRET, assert_no_copies, collect_garbage, list_servers, purge, read_files
+
+
+def make_libraries(prefix):
+    generator = random.Random(1)
+    return {f"lib/{index}.so": prefix + generator.randbytes(40_000) for index in range(30)}
+
+
+def add_debug_files(libraries):
+    generator = random.Random(2)
+    return {**libraries, **{f"{name}.debug": generator.randbytes(200_000) for name in libraries}}
+
+
+def repack(cluster):
+    result = json.loads(cluster.run_publisher_command("repack", "app", "--json").stdout)
+    cluster.wait_for_servers(result["revision"])
+    return result
+
+
+def test_removed_files_leave_the_packs_of_deltas(running_cluster):
+    running_cluster.publish(add_debug_files(make_libraries(b"/v1")), "app/v1")
+    libraries = make_libraries(b"/v2.0")
+    result = running_cluster.publish(add_debug_files(libraries), "app/v1")
+    assert result["matched_bytes"] > 0
+    running_cluster.publish(libraries, "app/v1")
+    pinned_mount = running_cluster.start_mount("--switch=manual", "--no-prefetch")
+    assert repack(running_cluster)["compacted_pack_bytes"] > 0
+    assert read_files(pinned_mount.path / "app/v1") == libraries
+    assert not repack(running_cluster)["changed"]
+    collect_garbage(running_cluster, "--keep=0")
+    live_bytes = sum(map(len, libraries.values()))
+    for server in (running_cluster.origin, *running_cluster.replicas):
+        assert sum(path.stat().st_size for path in list_objects(server.directory)) < 1.5 * live_bytes
+        check_directory(running_cluster, server)
+    assert read_files(running_cluster.start_mount().path / "app/v1") == libraries
+
+
+def test_quick_purge_reaches_the_old_and_the_new_packs(running_cluster):
+    libraries = make_libraries(b"/v1")
+    running_cluster.publish({**add_debug_files(libraries), "lib/0.key": SECRET}, "app/v1")
+    running_cluster.publish({**libraries, "lib/0.key": SECRET}, "app/v1")
+    assert repack(running_cluster)["compacted_pack_bytes"] > 0
+    purge(running_cluster, "app/v1/lib/0.key", "--quick")
+    assert_no_copies(list_servers(running_cluster), SECRET)
+    assert read_files(running_cluster.start_mount().path / "app/v1") == libraries
