@@ -36,7 +36,8 @@ def test_removed_files_leave_the_packs_of_deltas(running_cluster):
     collect_garbage(running_cluster, "--keep=0")
     live_bytes = sum(map(len, libraries.values()))
     for server in (running_cluster.origin, *running_cluster.replicas):
-        assert sum(path.stat().st_size for path in list_objects(server.directory)) < 1.5 * live_bytes
+        stored_bytes = sum(path.stat().st_size for path in list_objects(server.directory))
+        assert stored_bytes < 1.5 * live_bytes
         check_directory(running_cluster, server)
     assert read_files(running_cluster.start_mount().path / "app/v1") == libraries
 

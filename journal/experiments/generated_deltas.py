@@ -3,7 +3,8 @@
 Each release writes a new prefix into the same 40% of the files, and edits 2% of the others. The job
 reads four fifths of the files. Run it as root from the project's root:
 
-    PYTHONPATH=tests /usr/bin/python3 journal/experiments/generated_deltas.py DIRECTORY FILES RELEASES
+    export PYTHONPATH=tests
+    /usr/bin/python3 journal/experiments/generated_deltas.py DIRECTORY FILES RELEASES
 """
 
 import random
@@ -32,7 +33,8 @@ def edit_source(number: int) -> None:
 
 
 def write_plan() -> None:
-    plan.write_bytes(subprocess.check_output([TOOL, "plan", source, f"--files={file_count * 4 // 5}"]))
+    option = f"--files={file_count * 4 // 5}"
+    plan.write_bytes(subprocess.check_output([TOOL, "plan", source, option]))
 
 
 def run_job(mount: Mount, number: int) -> tuple[float, float]:

@@ -90,7 +90,8 @@ EntryPtr PredecessorDirectory::FindOtherVersion(const std::string& name, EntryTy
   const auto found = versioned_names_.find({type, masked_name});
   if (found == versioned_names_.end()) return nullptr;
   const std::vector<std::string>& names = found->second;
-  const auto [first_equal, first_later] = std::ranges::equal_range(names, name, IsEarlierVersion);
+  const auto [first_equal, first_later] =
+      std::equal_range(names.begin(), names.end(), name, IsEarlierVersion);
   const auto selected = first_equal == names.begin() ? first_later : std::prev(first_equal);
   return selected == names.end() ? nullptr : reader_.LookUp(*entry_, *selected).value_or(nullptr);
 }
