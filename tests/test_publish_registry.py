@@ -92,6 +92,29 @@ def test_if_changed_follows_the_tag_and_the_platform(cluster, registry):
     assert "s390x" in list_paths(cluster) and HOST_ARCHITECTURE not in list_paths(cluster)
 
 
+def test_if_changed_applies_other_options_to_an_unchanged_image(cluster, registry):
+    def publish_if_changed(*options):
+        reference = f"{registry.image}:ignored@{registry.latest}"
+        cluster.run_publisher_command("publish", reference, "--path=image", "--if-changed",
+                                      *options)
+        return cluster.origin.get_revision()
+
+    registry.latest = write_manifest(registry.layout, [{"file": "1", "notes": "2"}],
+                                     config={"Env": ["ACCOUNT=hunter2"]})["digest"]
+    assert publish_if_changed() == 1
+    options = ["--omit-setting=ACCOUNT"]
+    assert publish_if_changed(*options) == 2 and publish_if_changed(*options) == 2
+    assert publish_if_changed(*options, "--exclude=notes") == 3
+    assert "notes" not in list_paths(cluster)
+
+
+def test_temporary_directory_with_a_colon_is_refused(cluster, registry, tmp_path, monkeypatch):
+    (tmp_path / "spool/a:b").mkdir()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "spool/a:b"))
+    assert "has a colon" in get_refusal(cluster, registry.image)
+    assert os.listdir(tmp_path / "spool") == ["a:b"]
+
+
 def test_failed_download_changes_nothing_and_leaves_no_files(cluster, registry, tmp_path):
     assert "skopeo inspect has failed" in get_refusal(cluster, registry.image + ":absent")
     message = get_refusal(cluster, registry.image, "--platform=linux/riscv64")

@@ -50,10 +50,23 @@ StatusOr<bool> HasProvenance(OriginClient& origin, const TreePath& path,
   return file != nullptr && file->is_file() && file->content_hash == ComputeHash(provenance);
 }
 
+// Returns a line that identifies the options which decide what is published of an image, unless
+// they are the defaults.
+std::string FormatContentOptions(const PublishCommandOptions& options) {
+  const auto describe = [](const FilterOptions& filter, bool is_overlay) {
+    return SerializeJson({filter.exclude_patterns, filter.makes_world_readable, filter.keeps_modes,
+                          filter.makes_top_readable, filter.keeps_attributes,
+                          filter.image_settings.kept_names, filter.image_settings.omitted_names,
+                          is_overlay});
+  };
+  const std::string text = describe(options.publish.filter, options.overlay);
+  return text == describe({}, false) ? "" : fmt::format("options {}\n", ComputeHash(text).ToHex());
+}
+
 StatusOr<int> PublishRegistryImage(PublishCommandOptions& options, const TreePath& path) {
   ZENITH_ASSIGN_OR_RETURN(const auto image,
                           RegistryImage::Resolve(options.source, options.image.platform));
-  options.image.provenance = image->FormatProvenance();
+  options.image.provenance = image->FormatProvenance() + FormatContentOptions(options);
   if (options.skips_unchanged_image) {
     ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
     ZENITH_ASSIGN_OR_RETURN(const bool is_unchanged,

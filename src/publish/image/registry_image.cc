@@ -8,6 +8,7 @@
 #include <ctime>
 #include <filesystem>
 
+#include "base/bounded_json.h"
 #include "base/process.h"
 #include "base/text.h"
 #include "format/object_ref.h"
@@ -42,6 +43,16 @@ StatusOr<std::string> RunSkopeo(const std::vector<std::string>& arguments) {
   return text;
 }
 
+StatusOr<std::string> FetchDigest(const std::string& reference) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string manifest, RunSkopeo({"inspect", "--raw", reference}));
+  const nlohmann::json json = ParseBoundedJson(manifest).value_or(nlohmann::json());
+  if (!json.contains("signatures")) return "sha256:" + ComputeHash(manifest).ToHex();
+  // The digest of schema 1 omits the signatures.
+  ZENITH_ASSIGN_OR_RETURN(const std::string line,
+                          RunSkopeo({"inspect", "--format={{.Digest}}", reference}));
+  return line.substr(0, line.find('\n'));
+}
+
 // Removes what this user's killed publishers have left.
 void RemoveAbandonedDirectories() {
   std::error_code error;
@@ -65,11 +76,14 @@ bool IsRegistryReference(std::string_view source) { return source.starts_with(kS
 
 StatusOr<std::unique_ptr<RegistryImage>> RegistryImage::Resolve(const std::string& reference,
                                                                 const std::string& platform) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string manifest, RunSkopeo({"inspect", "--raw", reference}));
-  std::unique_ptr<RegistryImage> image(new RegistryImage());
-  // The tag may move before the download.
   const std::string name = reference.substr(0, reference.find_first_of(":@", reference.rfind('/')));
-  image->pinned_reference_ = fmt::format("{}@sha256:{}", name, ComputeHash(manifest).ToHex());
+  // skopeo refuses NAME:TAG@DIGEST, in which the digest decides.
+  const size_t at_sign = reference.find('@', name.size());
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::string digest,
+      FetchDigest(at_sign == std::string::npos ? reference : name + reference.substr(at_sign)));
+  std::unique_ptr<RegistryImage> image(new RegistryImage());
+  image->pinned_reference_ = name + "@" + digest;  // The tag may move before the download.
   Platform parsed = Platform::Parse(platform.empty() ? "linux" : platform);
   if (parsed.architecture.empty()) parsed.architecture = GetHostArchitecture();
   image->platform_ = parsed.ToString();
@@ -88,6 +102,10 @@ std::string RegistryImage::FormatProvenance() const {
 StatusOr<std::string> RegistryImage::DownloadLayout() {
   RemoveAbandonedDirectories();
   std::string directory = fmt::format("{}/{}XXXXXX", GetSpoolDirectory(), kDirectoryPrefix);
+  if (directory.find(':') != std::string::npos) {
+    return InvalidArgumentError("skopeo cannot write below {}, which has a colon (set TMPDIR)",
+                                Quote(GetSpoolDirectory()));
+  }
   if (mkdtemp(directory.data()) == nullptr) {
     return ErrnoError(errno, fmt::format("cannot create {} (set TMPDIR)", Quote(directory)));
   }
