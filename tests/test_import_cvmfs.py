@@ -82,12 +82,15 @@ def test_every_entry_keeps_its_content_and_metadata(cluster, old, tree, algorith
         os.link(tree / name / "bin/tool", tree / name / "bin/alias")
     os.setxattr(tree / "v1", "user.short", b"1")
     os.setxattr(tree / "large", "user.long", b"x" * 600)
+    os.chown(tree / "v3/lib/core", 1234, 5678)
     (tree / "v2/bin").chmod(0o750)
     (tree / "v2/lib/core").chmod(0o4711)
     old.publish(tree)
     run_import(cluster, old, "--path=sw/old")
     assert describe_published_tree(cluster, "sw/old") == describe_tree(tree)
     mounted = cluster.start_mount().path / "sw/old"
+    owned = (mounted / "v3/lib/core").stat()
+    assert (owned.st_uid, owned.st_gid) == (1234, 5678)
     assert list_links(mounted) == list_links(tree)
     assert list_attributes(mounted) == list_attributes(tree)
 
@@ -137,6 +140,19 @@ def test_interrupted_import_resumes_and_appears_at_once(cluster, old, tree):
     run_import(cluster, old, "--checkpoint-size=1")
     downloads = list_downloads(old)[1]
     assert path in downloads and len(downloads) == 5  # With a file and three chunks of the root.
+    assert_is_imported(cluster, tree)
+
+
+def test_import_resumes_within_a_catalog_that_has_changed_meanwhile(cluster, old, tmp_path):
+    names = ["a", "a.b/c", "a.b/d/" + "long" * 63, "a.b/d/" + "long" * 63 + "er", "b", "y", "z"]
+    tree = write_tree(tmp_path / "tree", {name: f"old {name}" for name in names})
+    old.publish(tree)
+    del old.files[old.get_object_path(b"old y")]
+    run_import(cluster, old, "--checkpoint-size=1", expected_exit_code=1)
+    old.publish(write_tree(tree, {"a": "new a"}))
+    run_import(cluster, old)
+    assert list_downloads(old)[1] == sorted(map(old.get_object_path,
+                                                (b"new a", b"old y", b"old z")))
     assert_is_imported(cluster, tree)
 
 

@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <memory>
 #include <thread>
 
@@ -33,6 +35,9 @@ Status FollowRepository(const ImportOptions& options, const ObjectClient& client
 }
 
 StatusOr<int> RunImport(ImportOptions& options) {
+  // By default the threshold rises to the size of a chunk, and the arena of each download thread
+  // then keeps the most that it ever held.
+  mallopt(M_MMAP_THRESHOLD, kMiB);
   options.client.retry_timeout = options.run.commit.client.retry_timeout;
   ZENITH_ASSIGN_OR_RETURN(const auto client, ObjectClient::Create(options.client));
   if (options.follows) return FollowRepository(options, *client);

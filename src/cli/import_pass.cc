@@ -113,19 +113,39 @@ class ImportPass {
     return OkStatus();
   }
 
-  Status WriteCheckpoint(const SourceRevision& source, const std::vector<NestedCatalog>& catalogs) {
-    fmt::print(stderr, "checkpoint: {} nested catalogs up to {}\n", catalogs.size(),
-               Quote(catalogs.back().path));
+  Status WriteCheckpoint(const SourceRevision& source,
+                         const std::function<std::unique_ptr<Source>(SourceContext)>& open) {
     PublishRunOptions run = MakeRunOptions();
     run.publish.start_packs.is_disabled = true;
     const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
-      return OpenCheckpointSource(std::move(context), catalogs);
+      return open(std::move(context));
     };
     return PublishChange(std::move(run),
                          {.type = PathChange::Type::kOverlay,
                           .path = JoinTreePaths(options_.path, TreePath{kCheckpointDirectory}),
                           .open_source = open_source});
+  }
+
+  Status WriteCatalogs(const SourceRevision& source, const std::vector<NestedCatalog>& catalogs) {
+    fmt::print(stderr, "checkpoint: {} nested catalogs up to {}\n", catalogs.size(),
+               Quote(catalogs.back().path));
+    return WriteCheckpoint(source, [&](SourceContext context) {
+      return OpenCheckpointSource(std::move(context), catalogs);
+    });
+  }
+
+  Status WriteFiles(const SourceRevision& source, std::vector<CheckpointFile> files) {
+    ZENITH_RETURN_IF_ERROR(ReadRepository([&](const DraftStore& store, const ImportBase& base) {
+      std::erase_if(files, [&](const CheckpointFile& file) {
+        return store.reader().LookUpPath(base.checkpoints, file.path).value_or(nullptr) != nullptr;
+      });
+      return OkStatus();
+    }));
+    if (files.empty()) return OkStatus();
+    fmt::print(stderr, "checkpoint: {} files up to {}\n", files.size(),
+               Quote(files.back().source_path));
+    return WriteCheckpoint(source, [&](const auto&) { return OpenFileSource(cache_, files); });
   }
 
   Status ImportRevision(const ImportStep& step) {
@@ -143,10 +163,12 @@ class ImportPass {
             return stored_names.insert(entry.name).second;
           });
         }));
-    ZENITH_RETURN_IF_ERROR(WriteCheckpoints(
-        cache_, {source.root_catalog}, old_root, stored_names,
-        options_.run.commit.client.dry_run ? UINT64_MAX : options_.checkpoint_bytes,
-        std::bind_front(&ImportPass::WriteCheckpoint, this, source)));
+    if (!options_.run.commit.client.dry_run) {
+      ZENITH_RETURN_IF_ERROR(WriteCheckpoints(
+          cache_, {source.root_catalog}, old_root, stored_names, options_.checkpoint_bytes,
+          {std::bind_front(&ImportPass::WriteCatalogs, this, source),
+           std::bind_front(&ImportPass::WriteFiles, this, source)}));
+    }
     PublishRunOptions run = MakeRunOptions();
     run.publish.tags = step.tags;
     run.publish.tags.push_back(GetImportTag(options_.path));

@@ -128,6 +128,13 @@ Status Catalog::LoadSchema() {
                             });
 }
 
+const CatalogEntry* FindChild(const std::vector<CatalogEntry>& children, const std::string& name) {
+  const auto found = std::ranges::lower_bound(
+      children, name, {}, [](const CatalogEntry& child) -> auto& { return child.entry.name; });
+  const bool is_found = found != children.end() && found->entry.name == name;
+  return is_found && found->defect.empty() ? &*found : nullptr;
+}
+
 StatusOr<CatalogEntry> Catalog::LoadTopEntry(const std::string& path) const {
   ZENITH_ASSIGN_OR_RETURN(std::vector<CatalogEntry> entries, SelectEntries("md5path", path));
   if (entries.size() == 1 && entries.front().entry.is_directory()) return entries.front();

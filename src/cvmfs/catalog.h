@@ -36,6 +36,9 @@ struct CatalogEntry {
   std::string defect;  // Why it cannot be imported, such as "an external file", or empty.
 };
 
+// Returns null unless `children`, a result of ListDirectory, has `name` without a defect.
+const CatalogEntry* FindChild(const std::vector<CatalogEntry>& children, const std::string& name);
+
 // Not thread-safe.
 class Catalog {
  public:

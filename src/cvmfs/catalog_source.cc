@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cvmfs/file_checkpoint.h"
 #include "cvmfs/remote_content.h"
 
 namespace zenith::cvmfs {
@@ -70,6 +71,7 @@ class CatalogSource : public Source {
     Position position;  // Its catalogs hold the children, and it has no old_entry.
     std::vector<CatalogEntry> children;
     std::vector<CatalogEntry> old_children;
+    EntryPtr checkpoint_directory;  // Holds files of `children`, or is null.
     size_t next_index = 0;
   };
 
@@ -87,11 +89,8 @@ class CatalogSource : public Source {
   StatusOr<Position> LocateChild(const Level& level, const std::string& name) const {
     const Position& parent = level.position;
     Position position{parent.path + '/' + name, parent.catalog, parent.old_catalog};
-    const auto old_child = std::ranges::lower_bound(
-        level.old_children, name, {}, [](const auto& child) -> auto& { return child.entry.name; });
-    if (old_child != level.old_children.end() && old_child->entry.name == name &&
-        old_child->defect.empty()) {
-      position.old_entry = &*old_child;
+    position.old_entry = FindChild(level.old_children, name);
+    if (position.old_entry != nullptr) {
       ZENITH_ASSIGN_OR_RETURN(position.base, context_.reader.LookUpPath(parent.base, {&name, 1}));
     }
     return position;
@@ -112,7 +111,7 @@ class CatalogSource : public Source {
     if (child.link_group != 0) {
       item.identity = {ComputeHash(levels_.back().position.path).GetPrefix(), child.link_group};
     }
-    if (child.entry.is_file()) SetContent(child, position, item);
+    if (child.entry.is_file()) ZENITH_RETURN_IF_ERROR(SetContent(child, position, item));
     return item;
   }
 
@@ -124,19 +123,23 @@ class CatalogSource : public Source {
     return context_.reader.LookUpPath(context_.base.checkpoints, TreePath{ref.hash.ToString()});
   }
 
-  void SetContent(const CatalogEntry& file, const Position& position, SourceItem& item) {
-    const Entry* base = position.base.get();
-    if (base != nullptr && base->is_file() && base->size == file.entry.size &&
-        position.old_entry->parts == file.parts) {
+  Status SetContent(const CatalogEntry& file, const Position& position, SourceItem& item) {
+    EntryPtr base = position.base;
+    if (base != nullptr && position.old_entry->parts != file.parts) base = nullptr;
+    if (const EntryPtr& directory = levels_.back().checkpoint_directory; directory && !base) {
+      ZENITH_ASSIGN_OR_RETURN(base, context_.reader.LookUp(*directory, GetCheckpointName(file)));
+    }
+    if (base != nullptr && base->is_file() && base->size == file.entry.size) {
       item.is_published = true;
       item.entry.content_hash = base->content_hash;
       item.entry.extents = base->extents;
       item.entry.extent_pages = base->extent_pages;
-      return;
+      return OkStatus();
     }
     const auto content = std::make_shared<RemoteContent>(context_.cache, position.path, file.parts);
     if (last_content_ != nullptr) last_content_->SetSuccessor(content);
     item.content = last_content_ = content;
+    return OkStatus();
   }
 
   StatusOr<SourceItem> EnterCatalog(const CatalogRef& ref, const std::string& name,
@@ -164,6 +167,9 @@ class CatalogSource : public Source {
       ZENITH_ASSIGN_OR_RETURN(level.old_children,
                               position.old_catalog->ListDirectory(position.path));
     }
+    ZENITH_ASSIGN_OR_RETURN(
+        level.checkpoint_directory,
+        context_.reader.LookUpPath(context_.base.checkpoints, GetCheckpointPath(position.path)));
     for (CatalogEntry& child : level.children) {
       if (position.path.empty() && child.entry.name == kCheckpointDirectory) {
         child.defect = "a name that the import reserves";

@@ -25,8 +25,10 @@ std::string_view Row::GetBytes(int column) const {
   return {bytes, static_cast<size_t>(sqlite3_column_bytes(statement_, column))};
 }
 
-Database::Database(ObjectContent content, std::string path, sqlite3* handle)
-    : content_(std::move(content)), path_(std::move(path)), handle_(handle, sqlite3_close_v2) {}
+Database::Database(const ObjectContent& content, std::string path, sqlite3* handle)
+    : content_(content.get(), [content](const ObjectBytes* bytes) { bytes->ReleasePages(); }),
+      path_(std::move(path)),
+      handle_(handle, sqlite3_close_v2) {}
 
 StatusOr<Database> Database::Open(ObjectCache& cache, const ObjectName& name,
                                   uint64_t stored_size) {
@@ -36,13 +38,13 @@ StatusOr<Database> Database::Open(ObjectCache& cache, const ObjectName& name,
   const int result =
       sqlite3_open_v2(":memory:", &handle, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, nullptr);
   Database database(content, name.GetPath(), handle);
-  auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(content->data()));
+  auto* const bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(content->bytes.data()));
   // A view or trigger could make a query run without end.
   if (result != SQLITE_OK ||
       sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_VIEW, 0, nullptr) != SQLITE_OK ||
       sqlite3_db_config(handle, SQLITE_DBCONFIG_TRUSTED_SCHEMA, 0, nullptr) != SQLITE_OK ||
-      sqlite3_deserialize(handle, "main", bytes, std::ssize(*content), std::ssize(*content),
-                          SQLITE_DESERIALIZE_READONLY) != SQLITE_OK) {
+      sqlite3_deserialize(handle, "main", bytes, std::ssize(content->bytes),
+                          std::ssize(content->bytes), SQLITE_DESERIALIZE_READONLY) != SQLITE_OK) {
     return database.MakeError();
   }
   return database;

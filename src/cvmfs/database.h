@@ -40,7 +40,7 @@ class Database {
   std::string SelectOptionalColumn(const std::string& table, const std::string& column) const;
 
  private:
-  Database(ObjectContent content, std::string path, sqlite3* handle);
+  Database(const ObjectContent& content, std::string path, sqlite3* handle);
 
   Status MakeError() const;
 

@@ -11,7 +11,7 @@
 namespace zenith::cvmfs {
 
 // During a long import, this directory at the top of its path holds the finished nested catalogs'
-// trees, named by their hashes.
+// trees, named by their hashes, and kCheckpointFileDirectory.
 inline constexpr char kCheckpointDirectory[] = ".cvmfs-import";
 
 // A revision of a CernVM-FS repository. As JSON, it is the message of the revision that imports it.

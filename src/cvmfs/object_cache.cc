@@ -10,28 +10,22 @@
 namespace zenith::cvmfs {
 namespace {
 
-// Twice what a publish reads ahead, and more than a chunk of any default setting.
-constexpr uint64_t kMemoryCapacityBytes = 256 * kMiB;
+// What a publish reads ahead, with a chunk at either end and the requested successors.
+constexpr uint64_t kMemoryCapacityBytes = 224 * kMiB;
 constexpr uint64_t kMaxMemoryObjectBytes = 32 * kMiB;
 constexpr uint64_t kMemoryOverheadBytes = kKiB;
-constexpr uint64_t kDiskCapacityBytes = 4 * kGiB;
+constexpr uint64_t kDatabaseCapacityBytes = 4 * kGiB;
+// Up to six files can be within the read-ahead, whatever their sizes.
+constexpr uint64_t kLargeFileCapacity = 8;
 constexpr uint64_t kMaxDatabaseBytes = 64 * kGiB;
 constexpr uint64_t kDatabaseCompressionRatio = 4;
 constexpr uint64_t kMinDatabaseCost = 256 * kKiB;  // Bounds the number of mappings.
 
-// `owner` keeps `bytes` valid.
-ObjectContent ShareBytes(std::shared_ptr<const void> owner, std::string_view bytes) {
-  const auto pair = std::make_shared<std::pair<std::shared_ptr<const void>, std::string_view>>(
-      std::move(owner), bytes);
-  return {pair, &pair->second};
-}
-
 StatusOr<ObjectContent> DownloadToMemory(const ObjectClient& client, const ObjectName& name,
                                          uint64_t max_size) {
   ZENITH_ASSIGN_OR_RETURN(std::string bytes, client.FetchObject(name, max_size));
-  bytes.shrink_to_fit();
   const auto owner = std::make_shared<const std::string>(std::move(bytes));
-  return ShareBytes(owner, *owner);
+  return std::make_shared<ObjectBytes>(ObjectBytes{*owner, false, owner});
 }
 
 StatusOr<ObjectContent> DownloadToDisk(const ObjectClient& client, const ObjectName& name,
@@ -40,28 +34,33 @@ StatusOr<ObjectContent> DownloadToDisk(const ObjectClient& client, const ObjectN
   ZENITH_ASSIGN_OR_RETURN(
       const uint64_t size,
       client.DownloadObject(name, max_size, std::bind_front(&File::WriteAt, file.get())));
-  if (size == 0) return ShareBytes(nullptr, "");
+  if (size == 0) return std::make_shared<ObjectBytes>(ObjectBytes{""});
   void* const address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file->descriptor(), 0);
   if (address == MAP_FAILED) return ErrnoError(errno, "map " + name.GetPath());
-  return ShareBytes(std::shared_ptr<void>(address, [size](void* start) { munmap(start, size); }),
-                    {static_cast<const char*>(address), size});
+  const std::shared_ptr<void> mapping(address, [size](void* start) { munmap(start, size); });
+  return std::make_shared<ObjectBytes>(
+      ObjectBytes{{static_cast<const char*>(address), size}, true, mapping});
 }
 
 }  // namespace
 
+void ObjectBytes::ReleasePages() const {
+  if (is_mapped) madvise(const_cast<char*>(bytes.data()), bytes.size(), MADV_DONTNEED);
+}
+
 ObjectCache::ObjectCache(const ObjectClient& client, int connection_count)
     : client_(client),
       small_files_(kMemoryCapacityBytes),
-      large_files_(kDiskCapacityBytes),
-      databases_(kDiskCapacityBytes),
+      large_files_(kLargeFileCapacity),
+      databases_(kDatabaseCapacityBytes),
       pool_("download", connection_count) {}
 
 ObjectCache::~ObjectCache() { is_stopping_ = true; }
 
 ObjectCache::Download ObjectCache::RequestFile(const ObjectName& name, uint64_t size) {
   const bool is_small = size <= kMaxMemoryObjectBytes;
-  return RequestObject(is_small ? small_files_ : large_files_, name, size + kMemoryOverheadBytes,
-                       [this, name, size, is_small] {
+  return RequestObject(is_small ? small_files_ : large_files_, name,
+                       is_small ? size + kMemoryOverheadBytes : 1, [this, name, size, is_small] {
                          return (is_small ? DownloadToMemory : DownloadToDisk)(client_, name, size);
                        });
 }

@@ -13,7 +13,15 @@
 namespace zenith::cvmfs {
 
 // The verified content of an object: in memory, or in a mapped, unnamed file in $TMPDIR.
-using ObjectContent = std::shared_ptr<const std::string_view>;
+struct ObjectBytes {
+  // Takes the pages of a mapped file out of this process's resident memory. `bytes` stays valid.
+  void ReleasePages() const;
+
+  std::string_view bytes;
+  bool is_mapped = false;
+  std::shared_ptr<const void> owner;
+};
+using ObjectContent = std::shared_ptr<const ObjectBytes>;
 
 // Downloads objects concurrently, and keeps the latest ones. It also keeps their errors, so an
 // instance serves one attempt of an import. Thread-safe. `client` must outlive it.

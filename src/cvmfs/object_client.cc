@@ -100,9 +100,14 @@ StatusOr<uint64_t> ObjectClient::AttemptDownload(const ObjectName& name, uint64_
     if (offset > max_stored_size) return DataLossError("it has over {} bytes", max_size);
     if (max_stored_size > kRangeBytes) request.range = ByteRange{offset, kRangeBytes};
     ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response, SendWithRetries(request));
-    hasher.Update(response.body);
-    ZENITH_RETURN_IF_ERROR(name.is_compressed ? inflater.Inflate(response.body, write_content)
-                                              : write_content(response.body));
+    // A cache may honor one range, and answer the next with the whole object.
+    const std::string_view body = std::string_view(response.body)
+                                      .substr(response.status == kPartialContentStatus
+                                                  ? 0
+                                                  : std::min(offset, response.body.size()));
+    hasher.Update(body);
+    ZENITH_RETURN_IF_ERROR(name.is_compressed ? inflater.Inflate(body, write_content)
+                                              : write_content(body));
     if (response.status != kPartialContentStatus || response.body.size() < kRangeBytes) break;
   }
   ZENITH_ASSIGN_OR_RETURN(const ContentHash hash, hasher.Finish());
@@ -122,6 +127,7 @@ StatusOr<uint64_t> ObjectClient::DownloadObject(const ObjectName& name, uint64_t
 
 StatusOr<std::string> ObjectClient::FetchObject(const ObjectName& name, uint64_t max_size) const {
   std::string content;
+  content.reserve(max_size);
   const auto append = [&](uint64_t offset, std::string_view bytes) {
     content.resize(offset);
     content.append(bytes);

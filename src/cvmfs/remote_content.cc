@@ -48,13 +48,14 @@ Status RemoteContent::Read(uint64_t offset, std::span<char> buffer) const {
     const StatusOr<ObjectContent>& content = download.get();
     // kNotFound would mean that the origin has lost an object.
     if (!content.ok()) return UnavailableError("{}: {}", Quote(path_), content.status());
-    if ((*content)->size() != part->size) {
+    if ((*content)->bytes.size() != part->size) {
       return DataLossError("{}: {} has {} bytes, but its catalog states {}", Quote(path_),
-                           part->object.GetPath(), (*content)->size(), part->size);
+                           part->object.GetPath(), (*content)->bytes.size(), part->size);
     }
     const uint64_t begin_offset = std::max(offset, part->offset);
-    (*content)->copy(&buffer[begin_offset - offset], end_offset - begin_offset,
-                     begin_offset - part->offset);
+    (*content)->bytes.copy(&buffer[begin_offset - offset], end_offset - begin_offset,
+                           begin_offset - part->offset);
+    (*content)->ReleasePages();
   }
   return OkStatus();
 }
