@@ -1,8 +1,8 @@
-// Feeds the decoders of site reports, and passes what they accept from a worker to the summary.
+// Feeds the decoders of site reports, and passes what they accept from a worker to the page.
 #include "base/compression.h"
+#include "grid/grid_page.h"
 #include "grid/grid_table.h"
 #include "grid/site_activity.h"
-#include "grid/site_summary.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   using namespace zenith;
@@ -20,6 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     table.AddReport(*report, kNow).IgnoreError();
   const GridState& state = table.GetState(1, kNow);
   ZENITH_CHECK(DecodeGridState(EncodeGridState(state, /*includes_usage=*/true)).ok());
-  ZENITH_CHECK(SummarizeSites(state).size() == state.sites.size());
+  const std::string page = RenderGridPage({"name", state, {}, std::vector<FoundRelease>(1), 1});
+  ZENITH_CHECK(page.find("<script") == std::string::npos);
   return 0;
 }

@@ -4,8 +4,6 @@ import contextlib
 import json
 import signal
 import subprocess
-import urllib.error
-import urllib.request
 
 import pytest
 
@@ -15,6 +13,7 @@ from harness.replication import start_group
 from harness.repositories import (
     destroy_disk, find_largest_object, generate_release, wait_until_ready,
 )
+from harness.site_reports import post_site_report
 from harness.traces import list_reads, post_report
 
 RELEASE = {"bin/tool": "tool", "lib/core": "core"}
@@ -59,14 +58,6 @@ def publish_releases(cluster, count):
     for index in range(1, count + 1):
         cluster.publish({name: f"{text} {index}" for name, text in RELEASE.items()},
                         f"app/v{index}")
-
-
-def post_bytes(url, body):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        return opener.open(url, body, timeout=TIMEOUT_SECONDS).status
-    except urllib.error.HTTPError as error:
-        return error.code
 
 
 @pytest.mark.sanitizers
@@ -222,8 +213,8 @@ def test_each_repository_of_a_proxy_gets_only_its_own_reports(cluster, tmp_path)
 def test_bad_input_is_refused(cluster):
     cluster.start_origin(replica_count=1)
     for server in (cluster.origin, *cluster.replicas):
-        assert post_bytes(server.url + "/sites", b"x" * (2 << 20)) == 413
-        wait_until(lambda: post_bytes(server.url + "/sites", b"ZGS1 junk") == 400)
+        assert post_site_report(server, b"x" * (2 << 20))[0] == 413
+        wait_until(lambda: post_site_report(server, b"ZGS1 junk")[0] == 400)
     for name in ("", "a\nb", "x" * 129):
         run_zenith("proxy", cluster.directory / "cache", "--allow", cluster.origin.url,
                    f"--site={name}", expected_exit_code=2)

@@ -12,6 +12,12 @@ constexpr std::string_view kStateFileMagic = "ZGO1";
 // The server's limit on unanswered bodies also covers publishes.
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr std::chrono::minutes kMaintenanceInterval{1};
+constexpr size_t kMaxHistorySize = 24 * 60;
+constexpr uint64_t kDefaultUnusedDayCount = 180;
+constexpr uint64_t kMaxUnusedDayCount = 36'500;
+// Anybody may request the page.
+constexpr size_t kMaxSearchedDirectoryCount = 200'000;
+constexpr int kSearchThreadCount = 2;
 
 StatusOr<GridState> DecodeStoredState(std::string_view bytes) {
   ZENITH_ASSIGN_OR_RETURN(const std::string_view content, DecodeStateFile(kStateFileMagic, bytes));
@@ -27,14 +33,16 @@ void CountReport(const char* result) {
 }  // namespace
 
 GridService::GridService(FileSystem& file_system, std::string state_path,
-                         RevisionGetter get_revision)
+                         ManifestGetter get_manifest, ObjectLoader load_object)
     : file_system_(file_system),
       state_path_(std::move(state_path)),
-      get_revision_(std::move(get_revision)),
+      get_manifest_(std::move(get_manifest)),
+      load_object_(std::move(load_object)),
       table_(LoadStateFile(file_system_, state_path_, DecodeStoredState), GetUnixSeconds()),
       maintenance_thread_(std::bind_front(&GridService::RunMaintenance, this)) {}
 
 GridService::~GridService() {
+  stop_source_.request_stop();
   maintenance_thread_ = {};
   report_pool_.WaitUntilIdle();
   SaveState();
@@ -43,14 +51,18 @@ GridService::~GridService() {
 bool GridService::TryHandleRequest(HttpRequest& request, const HttpResponder& responder) {
   if (!IsSitesUrlPath(request.path)) return false;
   const HttpResponse overload = MakeTextResponse(429, "too many requests about sites are queued");
-  const StatusOr<uint64_t> revision = get_revision_();
+  const StatusOr<Manifest> manifest = get_manifest_();
   const uint64_t byte_count = request.body.size();
-  if (!revision.ok()) {
-    responder.Send(MakeTextResponse(503, GetMessage(revision.status())));
+  if (!manifest.ok()) {
+    responder.Send(MakeTextResponse(503, GetMessage(manifest.status())));
   } else if (request.method == "GET") {
     request.body = {};
-    const auto answer = [=, this] { responder.Send(AnswerQuery(request, *revision)); };
-    if (!query_pool_.TrySubmit(answer)) responder.Send(overload);
+    const bool is_page = request.path == kSitesUrlPath;
+    const auto answer = [=, this] {
+      responder.Send(is_page ? RenderPage(request, *manifest)
+                             : AnswerQuery(request, manifest->revision));
+    };
+    if (!(is_page ? page_pool_ : query_pool_).TrySubmit(answer)) responder.Send(overload);
   } else if (request.method != "POST" || request.path != kSitesUrlPath) {
     responder.Send(MakeTextResponse(405, "only GET is allowed, and POST of a report"));
   } else if (byte_count > kMaxReportBytes) {
@@ -83,7 +95,6 @@ HttpResponse GridService::AcceptReport(const std::string& body) {
 }
 
 HttpResponse GridService::AnswerQuery(const HttpRequest& request, uint64_t revision) {
-  if (request.path == kSitesUrlPath) return MakeTextResponse(405, "only POST is allowed");
   const MutexLock lock(mutex_);
   const GridState& state = table_.GetState(revision, GetUnixSeconds());
   HttpResponse response{
@@ -93,8 +104,55 @@ HttpResponse GridService::AnswerQuery(const HttpRequest& request, uint64_t revis
   return response;
 }
 
+void GridService::UpdateReleases(const ObjectRef& root) {
+  if (searched_root_ == root) return;
+  const TreeReader reader(load_object_);
+  const StatusOr<EntryPtr> directory = reader.LoadRoot(root);
+  releases_ = !directory.ok() ? directory.status()
+                              : FindReleases(reader, **directory,
+                                             {.max_directory_count = kMaxSearchedDirectoryCount,
+                                              .thread_count = kSearchThreadCount,
+                                              .stop_token = stop_source_.get_token()});
+  searched_root_ = root;
+  if (releases_.ok() || absl::IsResourceExhausted(releases_.status())) return;
+  LogWarning("cannot list the releases for the page of the sites: {}", releases_.status());
+  releases_ = UnavailableError("The origin cannot read its catalogs");  // Names no local path.
+  searched_root_.reset();
+}
+
+HttpResponse GridService::RenderPage(const HttpRequest& request, const Manifest& manifest) {
+  const std::optional<std::string_view> days = request.GetQueryParameter("days");
+  const uint64_t day_count = days ? ParseUint64(*days).value_or(0) : kDefaultUnusedDayCount;
+  if (day_count == 0 || day_count > kMaxUnusedDayCount)
+    return MakeTextResponse(400, fmt::format("days must be from 1 to {}", kMaxUnusedDayCount));
+  UpdateReleases(manifest.root);
+  const MutexLock lock(mutex_);
+  const GridState& state = table_.GetState(manifest.revision, GetUnixSeconds());
+  HttpResponse response{200,
+                        {},
+                        HttpBody::FromString(RenderGridPage(
+                            {manifest.repository_name, state, history_, releases_, day_count}))};
+  response.headers.Add("Content-Type", "text/html; charset=utf-8");
+  response.headers.Add("Content-Security-Policy", kPageSecurityPolicy);
+  response.headers.Add("X-Content-Type-Options", "nosniff");
+  response.headers.Add("Cache-Control", "no-store");
+  return response;
+}
+
+void GridService::RecordTotals() {
+  const StatusOr<Manifest> manifest = get_manifest_();
+  if (!manifest.ok()) return;
+  const MutexLock lock(mutex_);
+  const GridState& state = table_.GetState(manifest->revision, GetUnixSeconds());
+  history_.push_back(GridTotals::Compute(state, SummarizeSites(state)));
+  if (history_.size() > kMaxHistorySize) history_.pop_front();
+}
+
 void GridService::RunMaintenance(const std::stop_token& stop_token) {
-  while (SleepUnlessStopped(kMaintenanceInterval, stop_token)) SaveState();
+  while (SleepUnlessStopped(kMaintenanceInterval, stop_token)) {
+    RecordTotals();
+    SaveState();
+  }
 }
 
 void GridService::SaveState() {

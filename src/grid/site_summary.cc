@@ -46,8 +46,9 @@ void AddStatus(const ProxyStatus& status, SiteSummary& summary) {
   summary.counts += status.counts;
   if (!status.problem.empty())
     summary.problems.push_back(fmt::format("proxy {}: {}", status.name, status.problem));
-  if (!status.worker_problem.empty())
-    summary.problems.push_back("a worker: " + status.worker_problem);
+  const std::string worker_problem = "a worker: " + status.worker_problem;
+  if (!status.worker_problem.empty() && std::ranges::count(summary.problems, worker_problem) == 0)
+    summary.problems.push_back(worker_problem);
 }
 
 SiteSummary SummarizeSite(const std::string& name, const SiteRecord& site, int64_t now) {

@@ -74,12 +74,15 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
       *server->repository_, options.trace_lifetime,
       is_intact ? std::vector<std::string>() : options.replica_urls,
       [&replication = *server->replication_] { return replication.CheckReady().ok(); });
-  server->grid_ =
-      std::make_unique<GridService>(file_system, server->repository_->state_directory() + "/sites",
-                                    [&self = *server]() -> StatusOr<uint64_t> {
-                                      ZENITH_RETURN_IF_ERROR(self.replication_->CheckReady());
-                                      return self.repository_->GetHead()->manifest.revision;
-                                    });
+  server->grid_ = std::make_unique<GridService>(
+      file_system, server->repository_->state_directory() + "/sites",
+      [&self = *server]() -> StatusOr<Manifest> {
+        ZENITH_RETURN_IF_ERROR(self.replication_->CheckReady());
+        return self.repository_->GetHead()->manifest;
+      },
+      [&objects = server->repository_->objects()](const ObjectRef& object) {
+        return objects.Get(object);
+      });
   ZENITH_ASSIGN_OR_RETURN(server->http_client_, HttpClient::Create());
   const CopyTargets copy_targets{options.replica_urls, server->http_client_.get(),
                                  std::bind_front(&OriginServer::SignCopyRequest, server.get())};
