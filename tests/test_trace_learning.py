@@ -153,6 +153,7 @@ def test_the_longest_report_of_a_job_counts_once(cluster, origin):
 def test_only_published_names_are_stored(cluster, origin):
     extra_steps = [
         ("sw/app/v1/lib/a.py", ABSENT, 0),
+        ("sw/app/v1/lib/libm.so.6", ABSENT, 0),
         ("sw/app/v1/lib/secret-sample.py", ABSENT, 0),
         ("sw/app/v1/secret/a.py", ABSENT, 0),
         ("sw/app/v1/secret-lookup", LOOKUP, 0),
@@ -161,7 +162,7 @@ def test_only_published_names_are_stored(cluster, origin):
     ]
     post_report(origin, list_reads("sw/app/v1", OLD) + extra_steps)
     wait_for_release(cluster, "/sw/app/v1")
-    assert list_trace_paths(cluster, "/sw/app/v1") == [*OLD, "lib/a.py"]
+    assert list_trace_paths(cluster, "/sw/app/v1") == [*OLD, "lib/a.py", "lib/libm.so.6"]
     post_report(origin, list_reads("home/secret", OLD))
     wait_for_learned_count(origin, 2)
     assert origin.get_metric('zenith_trace_learned_reports_total{result="invalid"}') == 1

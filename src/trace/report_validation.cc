@@ -12,6 +12,13 @@
 namespace zenith {
 namespace {
 
+// What interpreters, compilers and the dynamic loader search for in any release. The loader looks
+// for each library of the host's C library in every directory of LD_LIBRARY_PATH.
+constexpr std::string_view kStandardNames =
+    "/__pycache__/gch/aarch64/atomics/avx512_1/glibc-hwcaps/haswell/tls/x86_64/xeon_phi/x86-64-v2/"
+    "x86-64-v3/x86-64-v4/libc.so.6/libdl.so.2/libm.so.6/libmvec.so.1/libpthread.so.0/"
+    "libresolv.so.2/librt.so.1/libutil.so.1";
+
 // Bit i stands for the StepKind with the value i.
 using KindMask = uint8_t;
 
@@ -57,9 +64,7 @@ auto SplitIntoParts(std::string_view text) {
 }  // namespace
 
 void RemovePrivateSteps(TraceSet& set) {
-  absl::flat_hash_set<absl::string_view> public_parts = {
-      "",    "__pycache__", "aarch64",  "atomics",   "avx512_1",  "glibc-hwcaps", "haswell",
-      "tls", "x86_64",      "xeon_phi", "x86-64-v2", "x86-64-v3", "x86-64-v4",    "gch"};
+  absl::flat_hash_set<absl::string_view> public_parts = SplitIntoParts(kStandardNames);
   const auto add_parts = [&](std::string_view text) {
     for (const absl::string_view part : SplitIntoParts(text)) public_parts.insert(part);
   };

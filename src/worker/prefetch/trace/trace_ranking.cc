@@ -26,6 +26,7 @@ constexpr size_t kMaxSizeRatio = 4;
 constexpr double kMaxPackageFraction = 12;
 // A job is unordered after this many jumps, unless they are rarer than one per kMaxFilesPerJump.
 constexpr uint32_t kMinUnorderedJumpCount = 6;
+constexpr uint32_t kMinSparseJumpCount = 24;
 constexpr uint32_t kMaxFilesPerJump = 32;
 
 }  // namespace
@@ -94,8 +95,8 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
     covering_traces_ = earlier_traces | 1U << reader;
   SelectTraces();
   const uint32_t jump_count = scores_[leader_].jump_count;
-  is_unordered_ |=
-      jump_count >= kMinUnorderedJumpCount && kMaxFilesPerJump * jump_count >= observed_count_;
+  is_unordered_ |= jump_count >= (is_sparse_ ? kMinSparseJumpCount : kMinUnorderedJumpCount) &&
+                   kMaxFilesPerJump * jump_count >= observed_count_;
 }
 
 int TraceRanking::FindCheapestTrace(TraceMask traces, double Score::*bits) const {

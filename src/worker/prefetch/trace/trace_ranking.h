@@ -23,6 +23,10 @@ class TraceRanking {
   // predicted. The job may have read the units for which `is_hidden` is true without a request.
   void ObserveFile(uint32_t path_index, bool is_miss, absl::FunctionRef<bool(uint32_t)> is_hidden);
 
+  // A job that reads only parts of its packages often skips or reorders some, so it counts as
+  // unordered later.
+  void SetSparse(bool is_sparse) { is_sparse_ = is_sparse; }
+
   // The trace whose order the job follows best.
   int leader() const { return leader_; }
   // The index in the order of `trace` of the last observed file that it holds.
@@ -79,6 +83,7 @@ class TraceRanking {
   // The traces that have led, or were the best reader of a file that all earlier members lacked.
   TraceMask covering_traces_ = 0;
   int leader_ = 0;
+  bool is_sparse_ = false;
   bool is_unordered_ = false;
   Selection selection_;
 };

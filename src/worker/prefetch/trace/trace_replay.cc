@@ -2,11 +2,14 @@
 
 #include <bit>
 
+#include "trace/path_lookup.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
 namespace {
 
+// Compilers map a header of this size, and read a smaller one.
+constexpr uint64_t kMinMappedFileBytes = 16 * kKiB;
 constexpr size_t kMaxNearbyCursors = 32;
 // A subtree with more than 1/kMinPackageCount of the traced bytes is no package.
 constexpr uint64_t kMinPackageCount = 4;
@@ -27,7 +30,8 @@ TraceReplay::TraceReplay(const TraceModel& model)
     : model_(model),
       ranking_(model),
       states_(model.units().size()),
-      observed_files_(model.paths().size()) {}
+      observed_files_(model.paths().size()),
+      used_files_(model.paths().size()) {}
 
 void TraceReplay::ObserveFile(uint32_t path_index) {
   if (observed_files_[path_index]) return;
@@ -37,6 +41,7 @@ void TraceReplay::ObserveFile(uint32_t path_index) {
       std::ranges::none_of(std::span(states_).subspan(index, end_index - index),
                            [](UnitState state) { return state.chunk_number != 0; });
   const TraceRanking::Selection old_selection = ranking_.selection();
+  ranking_.SetSparse(IsSparse());
   ranking_.ObserveFile(path_index, is_miss, [this](uint32_t unit) { return IsTaken(unit); });
   const int leader = ranking_.leader();
   const int ordered_trace = ordered_cursor_.trace;
@@ -66,6 +71,7 @@ bool TraceReplay::ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_uni
   const UnitState state = states_[unit];
   states_[unit].is_observed = true;
   if (state.is_observed || model_.units()[unit].kind != StepKind::kRead) return false;
+  RecordFileUse(model_.units()[unit].path_index, inferred_units);
   if (state.chunk_number != 0) {
     InferChunks(unit, inferred_units);
     return false;
@@ -80,14 +86,34 @@ bool TraceReplay::ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_uni
 }
 
 void TraceReplay::ObserveHiddenRead(uint32_t unit, std::vector<uint32_t>& inferred_units) {
-  // The ranking gets one file per chunk, because reports keep no order within a chunk.
+  const uint32_t path_index = model_.units()[unit].path_index;
+  reported_classes_.insert(GetFileClass(path_index));
+  InferUnit(unit, inferred_units);
+  RecordFileUse(path_index, inferred_units);
+  // The ranking gets one file per chunk, because some reports keep no order within a chunk.
   if (const UnitState state = states_[unit];
       state.chunk_number != 0 && !chunks_[state.chunk_kind][state.chunk_number - 1].is_read) {
-    ObserveFile(model_.units()[unit].path_index);
+    ObserveFile(path_index);
     InferChunks(unit, inferred_units);
   }
+}
+
+size_t TraceReplay::GetFileClass(uint32_t path_index) const {
+  return absl::HashOf(GetExtension(model_.paths().GetName(path_index)),
+                      model_.paths().GetFileSize(path_index) >= kMinMappedFileBytes);
+}
+
+void TraceReplay::InferUnit(uint32_t unit, std::vector<uint32_t>& inferred_units) {
   if (!states_[unit].is_inferred) inferred_units.push_back(unit);
   states_[unit].is_inferred = true;
+}
+
+void TraceReplay::RecordFileUse(uint32_t path_index, std::vector<uint32_t>& inferred_units) {
+  if (used_files_[path_index]) return;
+  used_files_[path_index] = true;
+  for (auto [unit, end_unit] = model_.FindPathUnits(path_index); unit < end_unit; ++unit) {
+    if (states_[unit].is_deferred) InferUnit(unit, inferred_units);
+  }
 }
 
 void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units) {
@@ -123,9 +149,11 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   for (Chunk& chunk : std::span(chunks).subspan(first_index, last_index + 1 - first_index)) {
     for (const uint32_t unit : std::exchange(chunk.units, {})) {
       progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
-      if (states_[unit].is_inferred || !is_probable(model_.units()[unit].traces)) continue;
-      states_[unit].is_inferred = true;
-      inferred_units.push_back(unit);
+      const TraceUnit& item = model_.units()[unit];
+      if (states_[unit].is_inferred || !is_probable(item.traces)) continue;
+      states_[unit].is_deferred = item.kind == StepKind::kRead && !used_files_[item.path_index] &&
+                                  reported_classes_.contains(GetFileClass(item.path_index));
+      if (!states_[unit].is_deferred) InferUnit(unit, inferred_units);
     }
   }
 }
@@ -250,7 +278,7 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
 }
 
 uint64_t TraceReplay::GetReservedBytes(Kind kind, const WasteBudget& budget) const {
-  if (kind == Kind::kNearby) return 0;
+  if (kind == Kind::kNearby || (IsSparse() && !IsUnordered())) return 0;
   const uint64_t reserved_bytes =
       std::min(GetDistantMissCount() * kReservedBytesPerDistantMiss, kMaxReservedBytes);
   // Only fetches add to `budget`, so an unscaled reserve would stop kOrdered permanently for a job

@@ -31,7 +31,7 @@ class TraceReplay {
   void ObserveFile(uint32_t path_index);
   // The job has requested `unit`. Returns true if that had not been predicted. The job's use of
   // predicted units is invisible, so a read of one stands for its chunk, whose units are appended
-  // to `inferred_units`.
+  // to `inferred_units`. Those of a file whose read the kernel would report wait for that report.
   bool ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
   // Like both, for a read of a predicted `unit` that the kernel has only reported. `unit` itself is
   // appended too, unless it was before.
@@ -62,6 +62,7 @@ class TraceReplay {
     uint32_t is_observed : 1 = 0;
     uint32_t is_inferred : 1 = 0;
     uint32_t is_distant : 1 = 0;
+    uint32_t is_deferred : 1 = 0;  // It is inferred as soon as its file is used.
   };
   struct Chunk {
     std::vector<uint32_t> units;  // Empty once they are inferred.
@@ -88,6 +89,12 @@ class TraceReplay {
   // Returns the packages of the eligible traces, the most profitable one to prefetch last.
   std::vector<Cursor> RankPackages() const;
   void InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units);
+  void InferUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
+  void RecordFileUse(uint32_t path_index, std::vector<uint32_t>& inferred_units);
+  // A job reads either all files of one class with read(2), or maps all of them.
+  size_t GetFileClass(uint32_t path_index) const;
+  // True if the job's reads are reported, and have not shown it to be dense.
+  bool IsSparse() const { return !reported_classes_.empty() && !is_dense_; }
   // Returns the outermost directory of `path` that the job had not been in, with a trailing slash.
   std::string_view EnterDirectories(std::string_view path);
   void AddNearbyCursors(uint32_t path_index, std::string_view entered_directory);
@@ -107,7 +114,9 @@ class TraceReplay {
   absl::flat_hash_set<std::string_view> entered_directories_;
   std::deque<Cursor> nearby_cursors_;  // The most urgent first.
   std::array<Cursor, 2> groups_;  // By kind: the rest of the group that the last chunk ended in.
-  std::vector<bool> observed_files_;  // By path.
+  std::vector<bool> observed_files_;  // By path: those that the ranking has seen.
+  std::vector<bool> used_files_;      // By path: those that were requested or reported.
+  absl::flat_hash_set<size_t> reported_classes_;
   Cursor ordered_cursor_;
   // The rest of RankPackages. It replaces `ordered_cursor_` for an unordered, dense job.
   std::optional<std::vector<Cursor>> packages_;

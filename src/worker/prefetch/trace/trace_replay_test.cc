@@ -346,6 +346,68 @@ TEST(TraceReplayTest, NamesNeedNoCheckpoint) {
             5000);
 }
 
+// Drives a replay by the reads that the kernel requests or reports.
+class WatchedJob {
+ public:
+  explicit WatchedJob(const Trace& trace) : model_(BuildTraceSet({{trace}})) {}
+
+  void RequestRead(std::string_view path) {
+    replay.ObserveFile(model_.units()[FindUnit(path)].path_index);
+    replay.ObserveUnit(FindUnit(path), inferred_units_);
+  }
+  void ReportRead(std::string_view path) {
+    replay.ObserveHiddenRead(FindUnit(path), inferred_units_);
+  }
+  std::vector<std::string> ListInferredPaths() const {
+    std::vector<std::string> paths(inferred_units_.size());
+    std::ranges::transform(inferred_units_, paths.begin(),
+                           [&](uint32_t unit) { return model_.GetStep(unit).path; });
+    return paths;
+  }
+
+ private:
+  uint32_t FindUnit(std::string_view path) const {
+    return model_.FindPathUnits(model_.paths().FindPath(SplitPath::FromPath(path)).value()).first;
+  }
+
+  const TraceModel model_;
+  std::vector<uint32_t> inferred_units_;
+
+ public:
+  TraceReplay replay{model_};
+};
+
+TEST(TraceReplayTest, InfersOnlyTheFilesWhoseReadsWouldNotBeReported) {
+  Trace trace;
+  for (const char* path : {"d/start", "d/a.h", "d/b.h", "d/c.h", "d/mapped.pcm"})
+    trace.steps.push_back({path, 100, 0, 100});
+  trace.steps.push_back({"d/large.h", kFileBytes, 0, kFileBytes});
+  trace.steps.push_back({"d/two.so", 4 * kFileBytes, 0, 4096});
+  trace.steps.push_back({"d/two.so", 4 * kFileBytes, kFileBytes, 4096});
+  trace.steps.push_back({"d/first.so", kFileBytes, 0, 4096});
+  WatchedJob job(trace);
+  job.RequestRead("d/start");
+  job.ReportRead("d/first.so");
+  job.replay.TakeChunk(TraceReplay::Kind::kOrdered);
+  for (const char* path : {"d/c.h", "d/a.h", "d/two.so"}) job.ReportRead(path);
+  EXPECT_EQ(job.ListInferredPaths(),
+            std::vector<std::string>({"d/first.so", "d/c.h", "d/large.h", "d/mapped.pcm", "d/a.h",
+                                      "d/two.so", "d/two.so"}));
+}
+
+TEST(TraceReplayTest, AFewJumpsMakeOnlyADenseJobUnordered) {
+  for (const bool is_dense : {false, true}) {
+    WatchedJob job(MakeTrace({"a"}, 20'000));
+    job.replay.SetDense(is_dense);
+    job.ReportRead("a/0");
+    for (int index = 1; index < 10; ++index) job.RequestRead(fmt::format("a/{}", 2000 * index));
+    EXPECT_EQ(job.replay.IsUnordered(), is_dense);
+    WasteBudget budget;
+    budget.Spend({.fetch_bytes = kMiB});
+    EXPECT_EQ(job.replay.GetReservedBytes(TraceReplay::Kind::kOrdered, budget) > 0, is_dense);
+  }
+}
+
 TEST(TraceReplayTest, FalseTracesCannotDisplaceATrueOne) {
   std::vector<Trace> traces;
   for (int index = 0; index < 11; ++index) {
