@@ -10,7 +10,7 @@ import zstandard
 
 from harness import wait_until
 from harness.processes import TIMEOUT_SECONDS
-from harness.traces import READ, encode_report
+from harness.traces import READ, encode_report, list_releases, post_report
 
 KIB = 1 << 10
 FILE_COUNT, READ_COUNT, START_COUNT, GROUP_SIZE = 1200, 240, 64, 16
@@ -135,6 +135,40 @@ def test_a_job_gets_only_the_new_segments_of_a_trace_with_its_order(site):
     assert query_segments(site, sample, cursor)[1] == b""
     assert upload_reads(site, 1, names[10_000:]) == 202
     assert query_segments(site, [], cursor)[1].count(b"ZTRR") == 1
+
+
+def test_a_job_loses_a_source_that_turns_out_to_have_another_order(site):
+    names = [f"file{index}" for index in range(10_000)]
+    assert upload_reads(site, 1, names) == 202
+    sample = names[::320]
+    cursor = query_segments(site, sample[:8])[0].getheader("Zenith-Live-Cursor")
+    assert cursor != "0"
+    assert upload_reads(site, 1, ["last"]) == 202
+    response, body = query_segments(site, sample[:27] + sample[:26:-1], cursor)
+    assert (body, response.getheader("Zenith-Live-Cursor")) == (b"", "0")
+    assert response.getheader("Zenith-Live-Upload") == "1"
+
+
+def test_a_job_that_follows_a_learned_trace_uses_no_live_trace(site):
+    site.origin.start()
+    post_report(site.origin, [(f"app/{name}", READ, 40 * KIB) for name in PROGRAM])
+    wait_until(lambda: list_releases(site, site.replicas[0]), "the learned trace")
+    assert upload_reads(site, 1, PROGRAM) == 202
+
+    def start_job_with_trace():
+        mount = site.start_mount()
+        check_files(mount, PROGRAM[:2])
+        wait_until(lambda: mount.get_metric("zenith_client_prefetch_operations") == 0)
+        return "learned traces" in mount.read_log() and mount
+
+    mount = wait_until(start_job_with_trace, "the trace at the proxy")
+    check_files(mount, PROGRAM[:START_COUNT])
+    for index in range(1000):
+        assert not os.path.exists(mount.path / f"app/lib/absent{index}")
+    # A query would have started during the lookups, and counts as an operation until its response.
+    check_files(mount, PROGRAM)
+    wait_until(lambda: mount.get_metric("zenith_client_prefetch_operations") == 0)
+    assert mount.get_metric(LIVE_STEPS) == 0
 
 
 def test_malformed_requests_are_refused(site):

@@ -51,6 +51,13 @@ bool IsMoreReliable(const StoredTrace& report, const StoredTrace& trace) {
          (report.record.attributes.is_exact && !trace.record.attributes.is_exact);
 }
 
+// A job in a new order reports none of the absent names that other traces have hidden from it. Its
+// next run requests them.
+bool HasMoreNames(const StoredTrace& report, const StoredTrace& trace) {
+  return !trace.record.attributes.is_exact &&
+         report.step_count > trace.step_count + std::max(kMinAddedSteps, trace.step_count / 32);
+}
+
 // True if `trace` is rarely reported and `other` is a newer, similar trace. That occurs in a
 // package tree, where each rebuilt package changes a job's paths.
 bool IsSupersededBy(const StoredTrace& trace, const StoredTrace& other) {
@@ -142,6 +149,10 @@ uint64_t ReleaseHistory::CountReport(StoredTrace report, bool may_change_steps) 
       AddVotes(report, replaced->record.attributes);
       return (*replaced = std::move(report)).record.id;
     }
+  }
+  if (is_predicted && may_change_steps && HasMoreNames(report, *container)) {
+    AddVotes(report, container->record.attributes);
+    return (*container = std::move(report)).record.id;
   }
   if (is_predicted) return vote(*container);
 

@@ -120,6 +120,17 @@ TEST_F(ReleaseHistoryTest, ReplacesInheritedByInexactAndInexactByExact) {
   EXPECT_THAT(ListCounts(), ElementsAre(Pair(104, 5)));
 }
 
+TEST_F(ReleaseHistoryTest, ReplacesAnInexactTraceByAReportWithManyMoreNames) {
+  const auto make_report = [](int name_count) {
+    Trace trace = MakeTrace(0, 100, 0, /*is_exact=*/false);
+    for (int index = 0; index < name_count; ++index)
+      trace.steps.push_back({.path = fmt::format("{}.gch", index), .kind = StepKind::kAbsent});
+    return trace;
+  };
+  for (const int name_count : {0, 2000, 2500, 0}) AddReport(make_report(name_count));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(2100, 4)));
+}
+
 TEST_F(ReleaseHistoryTest, KeepsAnInheritedTraceThatAReportTruncatesOrPads) {
   history_.AddInheritedTraces(MakeSet({MakeTrace(0, 100)}));
   AddReport(MakeTrace(0, 80));

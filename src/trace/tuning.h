@@ -45,6 +45,8 @@ inline constexpr size_t kMaxFreeRegionCount = 12;
 inline constexpr double kMinCorrectedFileFraction = 0.85;
 inline constexpr double kMinCorrectedRegionFraction = 0.5;
 inline constexpr double kMinPredictedFraction = 0.7;
+// A report replaces the inexact trace that predicts it if it has at least this many more steps.
+inline constexpr size_t kMinAddedSteps = 1024;
 // Workers ignore a trace that is more than this many times as large as the job's own.
 inline constexpr size_t kMaxSizeRatio = 4;
 // A partial report with fewer files gains nothing from a trace of its own.

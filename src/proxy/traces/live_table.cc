@@ -14,6 +14,8 @@ constexpr double kMinMatchScore = 0.7;
 constexpr size_t kMinQueryFiles = 8;
 // A worker records the files that it has preloaded together in any order.
 constexpr uint32_t kMaxReorderedFiles = 256;
+// Each further package of another order is out of order with a probability of a half.
+constexpr size_t kMaxReorderedCount = 3;
 constexpr uint64_t kBytesPerFile = 32;
 
 }  // namespace
@@ -47,8 +49,11 @@ LiveTraceTable::Match LiveTraceTable::MatchFiles(const LiveTrace& trace,
     const auto [segment_index, file_index] = found->second;
     if (std::exchange(last_index, file_index) <= file_index + kMaxReorderedFiles)
       match.score += 1 / static_cast<double>(file_hashes.size());
+    else
+      ++match.reordered_count;
     match.segment_index = segment_index;
   }
+  if (match.reordered_count > kMaxReorderedCount) match.score = 0;
   return match;
 }
 
@@ -57,8 +62,9 @@ HttpResponse LiveTraceTable::AnswerQuery(const std::string& repository_id, const
                                           "Parts of running jobs' traces sent to other jobs.");
   const MutexLock lock(mutex_);
   EvictTraces();
-  // A job keeps its source unless only another trace matches. A job that has caught up with its
-  // source matches none.
+  // A job keeps its source unless that has another order, or only another trace matches. A job that
+  // has caught up with its source matches none.
+  uint64_t cursor = query.cursor;
   auto source = traces_.end();
   auto best = traces_.end();
   Match best_match{kMinMatchScore};
@@ -66,6 +72,10 @@ HttpResponse LiveTraceTable::AnswerQuery(const std::string& repository_id, const
     if (trace->repository_id != repository_id || trace->job_id == query.job_id) continue;
     Match match = MatchFiles(*trace, query.file_hashes);
     if (query.cursor - trace->first_cursor <= trace->segments.size()) {
+      if (match.reordered_count > kMaxReorderedCount) {
+        cursor = 0;
+        continue;
+      }
       source = trace;
       if (match.score >= kMinMatchScore) match.score = 2;
     }
@@ -74,7 +84,6 @@ HttpResponse LiveTraceTable::AnswerQuery(const std::string& repository_id, const
     best_match = match;
   }
   HttpResponse response;
-  uint64_t cursor = query.cursor;
   if (best == traces_.end()) {
     if (new_trace_tokens_.HasToken(GetMonotonicTime()))
       response.headers.Add(kLiveUploadHeader, "1");

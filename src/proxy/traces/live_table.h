@@ -45,6 +45,7 @@ class LiveTraceTable {
   struct Match {
     double score = 0;            // The fraction of the query's files that the trace has in order.
     uint32_t segment_index = 0;  // Of the last of them.
+    size_t reordered_count = 0;  // Of the query's files that the trace has in another order.
   };
 
   static Match MatchFiles(const LiveTrace& trace, std::span<const uint64_t> file_hashes);

@@ -52,8 +52,15 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
     const MutexLock lock(self->mutex_);
     self->replay_.AddTraces(traces);
   };
+  const auto stop_live_traces = [weak] {
+    const auto self = weak.lock();
+    if (self == nullptr) return;
+    const MutexLock lock(self->mutex_);
+    self->replay_.StopLiveTraces();
+  };
   planner->live_ = std::make_shared<LiveExchange>(
-      context, source, options.random_id, LiveExchange::Callbacks{take_steps, add_live_trace});
+      context, source, options.random_id,
+      LiveExchange::Callbacks{take_steps, add_live_trace, stop_live_traces});
   const MutexLock lock(planner->mutex_);
   planner->heuristics_.emplace(HeuristicContext(context, weak));
   planner->replay_.SetRoomCallback([weak] {
@@ -193,11 +200,16 @@ void JobPlanner::PlanAccess(const Access& access) {
       if (untraced_steps_.size() > kMaxUntracedSteps) untraced_steps_.pop_front();
     }
   }
-  if (is_running_job_ && recorder_)
-    live_->ObserveAccess(access, is_traced, recorder_->step_count());
   if (is_read && is_traced) remaining_untraced_files_ = kMaxUntracedFiles;
   if (is_read && !is_traced && access.offset == 0 && remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
+  if (is_running_job_ && recorder_) {
+    using enum LiveExchange::Coverage;
+    const bool is_followed = search_->IsLoadingBundle() ||
+                             (remaining_untraced_files_ > 0 && replay_.FollowsLearnedTrace());
+    const auto coverage = is_traced ? kTraced : kNone;
+    live_->ObserveAccess(access, is_followed ? kFollowed : coverage, recorder_->step_count());
+  }
   if (is_read && !options_.is_profiled && subtrees_->ObserveRead(access, is_traced)) return;
   const auto holds_path = std::bind_front(&JobReplay::IsTraced, &replay_);
   heuristics_->ObserveAccess(access, {is_traced, remaining_untraced_files_ > 0, holds_path});

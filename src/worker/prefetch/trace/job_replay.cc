@@ -39,6 +39,13 @@ void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   Release& release = *releases_.insert(has_precedence ? releases_.begin() : releases_.end(),
                                        {traces, TraceReplay(traces->model)});
   if (!traces->is_live) return;
+  if (!predicted_steps_) {
+    predicted_steps_.emplace();
+    for (const Release& other : releases_) {
+      std::vector<uint32_t> units = other.replay.ListTakenUnits();
+      RemoveRepeatedUnits(other, units);
+    }
+  }
   // A live trace continues the job's latest reads, or the live trace before it.
   const TraceModel& model = traces->model;
   const auto first_read = std::ranges::find(
@@ -50,6 +57,34 @@ void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   context_.executor().Resume();
   Refill();
   RequestAhead(release);
+}
+
+void JobReplay::StopLiveTraces() {
+  active_releases_.remove_if(IsLive);
+  // They stay, because the reads of what they have preloaded belong in the job's trace.
+  std::list<Release> live_releases;
+  for (auto next = releases_.begin(); next != releases_.end();) {
+    const auto release = next++;
+    if (!IsLive(&*release)) continue;
+    release->is_exhausted = false;  // So that no step makes it active again.
+    live_releases.splice(live_releases.end(), releases_, release);
+  }
+  releases_.splice(releases_.end(), live_releases);
+}
+
+bool JobReplay::FollowsLearnedTrace() const {
+  return !predicted_steps_ && !active_releases_.empty() &&
+         active_releases_.front()->replay.FollowsOneTrace();
+}
+
+void JobReplay::RemoveRepeatedUnits(const Release& release, std::vector<uint32_t>& units) {
+  if (!predicted_steps_) return;
+  std::erase_if(units, [&](uint32_t unit) {
+    const ProfileStep step = release.traces->model.GetStep(unit);
+    const std::string path = JoinStepPath(release.traces->release, step.path).value_or("");
+    return !predicted_steps_->insert(absl::HashOf(path, step.kind, step.offset, step.length))
+                .second;
+  });
 }
 
 void JobReplay::StartContent() {
@@ -196,6 +231,8 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
     if (units.empty() && queue.kind == TraceReplay::Kind::kOrdered) release.is_exhausted = true;
     if (units.empty()) break;
+    RemoveRepeatedUnits(release, units);
+    if (units.empty()) continue;
     uint64_t cost_bytes = 0;
     for (const uint32_t unit : units)
       cost_bytes += release.traces->model.GetCostBytes(unit, unit + 1);

@@ -31,6 +31,8 @@ class JobReplay {
   // A step belongs to live traces or published profiles that know it, or else to the first traces
   // that do.
   void AddTraces(const ReleaseTracesPtr& traces);
+  // Ends the predictions of the live traces so far.
+  void StopLiveTraces();
   // Until this call only names are predicted, so that `stat` and `find` fetch no pack. A job whose
   // pages are all cached makes only lookups.
   void StartContent();
@@ -46,6 +48,8 @@ class JobReplay {
   // Submits predictions until the streams' queues are full.
   void Refill();
 
+  // True if the job is in a release of which one trace describes it, and has no live trace.
+  bool FollowsLearnedTrace() const;
   bool IsTraced(std::string_view path);
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
@@ -81,6 +85,8 @@ class JobReplay {
   void RequestAhead(Release& release);
   void RequestDistantUnits(Release& release);
   void FetchCatalogs(Release& release);
+  // Removes those of `units` that the traces of another Release have predicted.
+  void RemoveRepeatedUnits(const Release& release, std::vector<uint32_t>& units);
   void RefillQueue(const Queue& queue, Release& release);
   // Resolves the paths of `chunks` on the pool, and submits each unit as soon as its catalogs are
   // loaded. One task takes the chunks in order, so that later ones do not spend the budget first.
@@ -101,6 +107,8 @@ class JobReplay {
   // Those that may have predictions: live traces in order, and then the others, last observed
   // first.
   std::list<Release*> active_releases_;
+  // Hashes of the predicted steps, once the job has a live trace. That repeats the learned ones.
+  std::optional<absl::flat_hash_set<size_t>> predicted_steps_;
   size_t traced_lookup_count_ = 0;
   bool predicts_content_ = false;
 };

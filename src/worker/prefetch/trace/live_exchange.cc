@@ -40,7 +40,8 @@ void LiveExchange::SampleFile(uint64_t hash) {
   ++file_count_;
 }
 
-void LiveExchange::ObserveAccess(const Access& access, bool is_traced, size_t step_count) {
+void LiveExchange::ObserveAccess(const Access& access, Coverage coverage, size_t step_count) {
+  const bool is_traced = coverage != Coverage::kNone;
   MutexLock lock(mutex_);
   const size_t credit = (step_count - credited_step_count_) / kStepsPerCredit;
   credited_step_count_ += credit * kStepsPerCredit;
@@ -51,6 +52,7 @@ void LiveExchange::ObserveAccess(const Access& access, bool is_traced, size_t st
   } else {
     request_cost_ += is_traced ? kTracedNameCost : kUntracedNameCost;
   }
+  if (coverage == Coverage::kFollowed) request_cost_ = 0;
   if (is_running_ || round_count_ >= kMaxRoundCount ||
       (request_cost_ < kMinRequestCost && !is_uploading_))
     return;
@@ -125,8 +127,10 @@ void LiveExchange::HandleResponse(const StatusOr<HttpClientResponse>& response) 
   const size_t step_count = set.ok() ? set->CountSteps() : 0;
   MutexLock lock(mutex_);
   bool is_new_uploader = false;
+  bool is_mismatch = false;
   if (set.ok()) {
-    query_.cursor = response->headers.GetNumber(kLiveCursorHeader).value_or(0);
+    const uint64_t cursor = response->headers.GetNumber(kLiveCursorHeader).value_or(0);
+    is_mismatch = std::exchange(query_.cursor, cursor) != 0 && cursor == 0;
     is_new_uploader =
         response->headers.Contains(kLiveUploadHeader) && !std::exchange(is_uploading_, true);
   }
@@ -136,6 +140,7 @@ void LiveExchange::HandleResponse(const StatusOr<HttpClientResponse>& response) 
   if (absl::IsNotFound(status) || received_step_count_ > kMaxTraceSetSteps)
     round_count_ = kMaxRoundCount;
   lock.unlock();
+  if (is_mismatch) callbacks_.on_mismatch();
   if (step_count > 0) callbacks_.on_traces(source_.AdoptLiveTrace(*std::move(set)));
   step_counter.Increment(static_cast<double>(step_count));
   if (is_new_uploader) UploadSteps();

@@ -15,19 +15,26 @@ namespace zenith {
 // Own it by a shared pointer. Thread-safe; never blocks.
 class LiveExchange : public std::enable_shared_from_this<LiveExchange> {
  public:
-  // Both run on the pool.
+  // All run on the pool.
   struct Callbacks {
     // Returns the job's steps since the last call, or since its start.
     std::function<TraceSet()> take_steps;
     TraceSource::LoadCallback on_traces;
+    // The traces so far have turned out to be those of another program.
+    std::function<void()> on_mismatch;
   };
 
   LiveExchange(const PrefetchContext& context, TraceSource& source, uint64_t job_id,
                Callbacks callbacks)
       : context_(context), source_(source), callbacks_(std::move(callbacks)), query_{job_id} {}
 
-  // With `is_traced`, a trace holds `access`. The job has recorded `step_count` steps so far.
-  void ObserveAccess(const Access& access, bool is_traced, size_t step_count);
+  enum class Coverage {
+    kNone,
+    kTraced,    // A trace holds the access.
+    kFollowed,  // The job follows a learned trace, or waits for one. A live one would add nothing.
+  };
+  // The job has recorded `step_count` steps so far.
+  void ObserveAccess(const Access& access, Coverage coverage, size_t step_count);
 
  private:
   void SampleFile(uint64_t hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

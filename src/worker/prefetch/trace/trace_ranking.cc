@@ -28,6 +28,8 @@ constexpr double kMaxPackageFraction = 12;
 constexpr uint32_t kMinUnorderedJumpCount = 6;
 constexpr uint32_t kMinSparseJumpCount = 24;
 constexpr uint32_t kMaxFilesPerJump = 32;
+// After this many files in order, the earlier jumps no longer count.
+constexpr uint32_t kMinRecoveryFileCount = 96;
 
 }  // namespace
 
@@ -71,6 +73,7 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
       // predicted.
       score.is_in_order =
           IsNextInOrder(trace, position, is_hidden) && !(is_miss && position < score.position);
+      if (position > score.position) ++score.in_order_count;
       const double distance =
           std::abs(static_cast<double>(position) - std::exchange(score.position, position));
       if (!score.is_in_order) {
@@ -84,6 +87,11 @@ void TraceRanking::ObserveFile(uint32_t path_index, bool is_miss,
         if (is_miss || is_far) ++score.jump_count;
         if (is_miss && is_far) ++score.distant_miss_count;
       }
+    }
+    if (!score.is_in_order) score.in_order_count = 0;
+    if (score.in_order_count >= kMinRecoveryFileCount) {
+      score.jump_count = score.distant_miss_count = 0;
+      if (trace == leader_) is_unordered_ = false;
     }
     score.total_bits += bits;
     score.recent_bits = kDecay * score.recent_bits + bits;

@@ -39,7 +39,7 @@ class TraceRanking {
   bool IsInOrder(int trace) const { return scores_[trace].is_in_order; }
   // The number of misses that lay in another package than the leader's order predicted.
   uint32_t GetDistantMissCount() const { return scores_[leader_].distant_miss_count; }
-  // True once the job has shown that no trace tells when it reads a file.
+  // True while no trace tells when the job reads a file.
   bool IsUnordered() const { return is_unordered_; }
 
   // If some traces hold all of the job's files, the files on which the best of them agree are
@@ -66,6 +66,7 @@ class TraceRanking {
     uint32_t lacked_count = 0;
     uint32_t jump_count = 0;  // Files out of order that were missed or far away.
     uint32_t distant_miss_count = 0;
+    uint32_t in_order_count = 0;  // Of the files that advanced `position` since a jump.
     uint32_t position = 0;
     bool is_in_order = false;
   };

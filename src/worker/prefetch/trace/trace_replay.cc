@@ -151,6 +151,8 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
       progress_bytes_ += model_.GetCostBytes(unit, unit + 1);
       const TraceUnit& item = model_.units()[unit];
       if (states_[unit].is_inferred || !is_probable(item.traces)) continue;
+      // These are the names of other programs, and every later run would preload them in vain.
+      if (item.kind == StepKind::kAbsent && is_dense_ && IsUnordered()) continue;
       states_[unit].is_deferred = item.kind == StepKind::kRead && !used_files_[item.path_index] &&
                                   reported_classes_.contains(GetFileClass(item.path_index));
       if (!states_[unit].is_deferred) InferUnit(unit, inferred_units);
@@ -381,6 +383,19 @@ std::vector<uint32_t> TraceReplay::TakeDistantUnits() {
     states_[unit].is_distant = true;
     distant_bytes_ += model_.GetCostBytes(unit, unit + 1);
     units.push_back(unit);
+  }
+  return units;
+}
+
+bool TraceReplay::FollowsOneTrace() const {
+  return ranking_.selection().agreeing_traces != 0 &&
+         GetDistantMissCount() < kDistantMissesBeforeCatalogs;
+}
+
+std::vector<uint32_t> TraceReplay::ListTakenUnits() const {
+  std::vector<uint32_t> units;
+  for (uint32_t unit = 0; unit < states_.size(); ++unit) {
+    if (IsTaken(unit)) units.push_back(unit);
   }
   return units;
 }

@@ -42,6 +42,9 @@ class TraceReplay {
   // True for a dense job that no trace describes. It probably uses what any similar trace does.
   bool IsNewDenseJob() const { return is_dense_ && ranking_.selection().agreeing_traces == 0; }
 
+  // True if a trace holds the job's files so far, nearly in its order.
+  bool FollowsOneTrace() const;
+
   // See TraceRanking.
   bool IsUnordered() const { return ranking_.IsUnordered(); }
   uint32_t GetDistantMissCount() const { return ranking_.GetDistantMissCount(); }
@@ -52,6 +55,8 @@ class TraceReplay {
   std::vector<uint32_t> TakeChunk(Kind kind);
   // Returns the units further ahead whose packs should cross the WAN now.
   std::vector<uint32_t> TakeDistantUnits();
+  // Returns the units that were predicted or requested.
+  std::vector<uint32_t> ListTakenUnits() const;
   // Makes every unit that the job has not read available to TakeChunk again.
   void ForgetChunks();
 

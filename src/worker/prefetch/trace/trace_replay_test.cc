@@ -408,6 +408,32 @@ TEST(TraceReplayTest, AFewJumpsMakeOnlyADenseJobUnordered) {
   }
 }
 
+TEST(TraceReplayTest, AnUnorderedJobCanReturnToTheOrderOfItsTrace) {
+  WatchedJob job(MakeTrace({"a"}, 20'000));
+  for (int index = 9; index > 0; --index) job.RequestRead(fmt::format("a/{}", 2000 * index));
+  EXPECT_TRUE(job.replay.IsUnordered());
+  EXPECT_FALSE(job.replay.FollowsOneTrace());
+  for (int index = 0; index < 100; ++index) job.RequestRead(fmt::format("a/{}", index));
+  EXPECT_FALSE(job.replay.IsUnordered());
+  EXPECT_TRUE(job.replay.FollowsOneTrace());
+}
+
+TEST(TraceReplayTest, ADenseJobInANewOrderInfersNoAbsentName) {
+  Trace trace = MakeTrace({"a"}, 20'000);
+  trace.steps.insert(trace.steps.begin() + 2, {.path = "a/1.gch", .kind = StepKind::kAbsent});
+  for (const bool is_unordered : {false, true}) {
+    WatchedJob job(trace);
+    job.replay.SetDense(true);
+    for (int index = 9; is_unordered && index > 0; --index)
+      job.RequestRead(fmt::format("a/{}", 2000 * index));
+    job.RequestRead("a/0");
+    while (!job.replay.TakeChunk(TraceReplay::Kind::kOrdered).empty()) {
+    }
+    job.RequestRead("a/1");
+    EXPECT_EQ(std::ranges::count(job.ListInferredPaths(), "a/1.gch"), is_unordered ? 0 : 1);
+  }
+}
+
 TEST(TraceReplayTest, FalseTracesCannotDisplaceATrueOne) {
   std::vector<Trace> traces;
   for (int index = 0; index < 11; ++index) {

@@ -147,6 +147,7 @@ void TraceSearch::RequestPage(const Visit& visit, Tasks& tasks) {
 bool TraceSearch::RequestBundle(const TraceIndexEntry& entry, LoadKind kind, Tasks& tasks) {
   if (!requested_releases_.insert(absl::HashOf(entry.release)).second) return false;
   if (kind == LoadKind::kTreeBundle) pending_trees_.insert(entry.release);
+  ++bundle_load_count_;
   tasks.emplace_back([this, entry, callback = BeginLoad(kind, entry.release)] {
     source_.LoadBundle(entry.release, entry.bundle, callback);
   });
@@ -167,6 +168,7 @@ void TraceSearch::FinishLoad(LoadKind kind, const std::string& key,
   Tasks tasks;
   MutexLock lock(mutex_);
   --load_count_;
+  if (kind == LoadKind::kBundle || kind == LoadKind::kTreeBundle) --bundle_load_count_;
   if (kind == LoadKind::kPage) pending_scopes_.erase(key);
   if (kind == LoadKind::kTreeBundle) pending_trees_.erase(key);
   if (kind == LoadKind::kTreeBundle && traces != nullptr) tree_traces_.push_back(traces);

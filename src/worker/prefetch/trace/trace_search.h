@@ -27,6 +27,7 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   void ObserveAccess(const Access& access, bool is_running_job);
 
   bool IsLoading() const;
+  bool IsLoadingBundle() const { return bundle_load_count_ > 0; }
   // True while loads are in progress that are worth holding the heuristics back. A job that moves
   // from package to package has left each before its bundle arrives, so only its first ones are.
   bool ShouldDeferHeuristics() const;
@@ -61,6 +62,8 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   TraceSource& source_;
   const ObjectRef root_;
   const TraceSource::LoadCallback on_progress_;
+
+  std::atomic<size_t> bundle_load_count_ = 0;
 
   mutable Mutex mutex_;
   RecentSet<size_t> visited_directories_ ABSL_GUARDED_BY(mutex_){2048};
