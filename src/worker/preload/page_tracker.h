@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <utility>
 #include <vector>
 
 #include "base/recent_map.h"
@@ -36,25 +35,13 @@ class PageTracker {
   bool IsAnyPageClaimed(const Range& range);
 
  private:
+  // Bit masks of 64 consecutive pages, by a hash of their inode and offset. No mask is 0.
+  using PageMasks = RecentMap<size_t, uint64_t>;
   // With the overhead of both generations of the map.
-  static constexpr uint64_t kBytesPerChunk = 150;
+  static constexpr uint64_t kBytesPerMask = 40;
 
-  // Bit masks of 64 consecutive pages.
-  struct Chunk {
-    uint64_t claimed_pages = 0;
-    uint64_t cached_pages = 0;
-    // `cached_pages` is valid only while this equals the tracker's count.
-    uint64_t eviction_count = 0;
-  };
-
-  // Calls `visit` with each chunk of `range`, the mask of the range in it, and its first page
-  // index.
-  template <typename Visitor>
-  void VisitChunks(const Range& range, Visitor visit);
-
-  RecentMap<std::pair<uint64_t, uint64_t>, Chunk> chunks_{GetShareBytes(kPageMapMemory) /
-                                                          kBytesPerChunk};
-  uint64_t eviction_count_ = 0;
+  PageMasks cached_pages_{GetShareBytes(kPageMapMemory) / kBytesPerMask};
+  PageMasks claimed_pages_{GetShareBytes(kPageMapMemory) / kBytesPerMask / 8};
 };
 
 }  // namespace zenith

@@ -433,6 +433,18 @@ TEST_F(ExactPagesTest, NoKindOfReadSeesARefusal) {
   }));
 }
 
+TEST(PageTrackerTest, RemembersThePagesOfAJobWith200000Files) {
+  constexpr uint64_t kFileCount = 200'000;
+  PageTracker tracker;
+  for (uint64_t inode_number = 0; inode_number < kFileCount; ++inode_number) {
+    const PageTracker::Range range{inode_number, 0, kPageBytes};
+    ASSERT_THAT(tracker.ClaimPages(range), ElementsAre(range));
+    tracker.EndClaim(range, /*is_stored=*/true);
+  }
+  for (uint64_t inode_number = 0; inode_number < kFileCount; ++inode_number)
+    ASSERT_TRUE(tracker.ClaimPages({inode_number, 0, kPageBytes}).empty()) << inode_number;
+}
+
 TEST(KernelSupportTest, PartialPagesNeedAKernelThatZeroesTheirRest) {
   for (const char* release :
        {"5.15.166", "6.1.120-1", "6.11.0-rc7", "6.12.48+deb13-amd64", "7.0"}) {
