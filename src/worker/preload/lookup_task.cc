@@ -14,7 +14,15 @@
 namespace zenith {
 namespace {
 
-enum RecordType : uint64_t { kDirectory, kLookup, kReadLink, kReadAhead, kSequentialRead, kWatch };
+enum RecordType : uint64_t {
+  kDirectory,
+  kLookup,
+  kListedLookup,
+  kReadLink,
+  kReadAhead,
+  kSequentialRead,
+  kWatch
+};
 
 // The most that one POSIX_FADV_WILLNEED reads with the kernel's default settings.
 constexpr uint64_t kMaxAdviceBytes = 128 * kKiB;
@@ -32,18 +40,22 @@ void LookUpName(const FileDescriptor& directory, const char* name) {
   statx(directory.get(), name, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, 0, &attributes);
 }
 
-void ListDirectory(const FileDescriptor& directory, uint64_t entry_count) {
+// Returns the number of entries, without "." and "..".
+uint64_t ListDirectory(const FileDescriptor& directory, uint64_t entry_count) {
+  constexpr uint64_t kDotEntryCount = 2;
   alignas(dirent64) std::array<char, 32 * kKiB> buffer;
-  for (uint64_t listed_count = 0; listed_count < entry_count + 2;) {  // With "." and "..".
+  uint64_t listed_count = 0;
+  while (listed_count < entry_count + kDotEntryCount) {
     const ssize_t size = syscall(SYS_getdents64, directory.get(), buffer.data(), buffer.size());
     const dirent64* last = nullptr;
     for (ssize_t offset = 0; offset < size; offset += last->d_reclen, ++listed_count) {
       last = reinterpret_cast<const dirent64*>(buffer.data() + offset);
     }
-    if (last == nullptr) return;
+    if (last == nullptr) break;
     // The kernel continues with READDIRPLUS only if an entry of the last reply was used.
     LookUpName(directory, last->d_name);
   }
+  return listed_count - std::min(listed_count, kDotEntryCount);
 }
 
 void StartReadAhead(const FileDescriptor& file, uint64_t offset, uint64_t length) {
@@ -95,6 +107,10 @@ void LookupTaskEncoder::AddWatch(uint32_t event_mask) { AddRecord(kWatch, "", ev
 
 void LookupTaskEncoder::AddLookup(std::string_view name) { AddRecord(kLookup, name, 0, 0); }
 
+void LookupTaskEncoder::AddListedLookup(std::string_view name) {
+  AddRecord(kListedLookup, name, 0, 0);
+}
+
 void LookupTaskEncoder::AddReadLink(std::string_view name) { AddRecord(kReadLink, name, 0, 0); }
 
 void LookupTaskEncoder::AddReadAhead(std::string_view name, uint64_t offset, uint64_t length) {
@@ -116,11 +132,13 @@ void LookupTaskEncoder::AddRecord(uint64_t type, std::string_view name, uint64_t
   ++record_count_;
 }
 
-void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify) {
+void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify,
+                   const std::atomic<uint64_t>& listed_inode_count) {
   ByteReader reader(slot.GetBytes());
   size_t watch_count = 0;
   const FileDescriptor tree = OpenBeneath(mount, reader.ReadNulTerminated().data(), O_PATH);
   FileDescriptor directory;
+  bool has_listed_inodes = false;  // A listing from the kernel's cache creates none.
   FileDescriptor last_file;
   uint64_t last_offset = 0;
   while (tree.is_valid() && reader.remaining_size() > 0) {
@@ -130,11 +148,13 @@ void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDes
     const char* name = reader.ReadNulTerminated().data();
     if (type == kDirectory) {
       directory = OpenBeneath(tree, name, O_DIRECTORY | (length > 0 ? O_RDONLY : O_PATH));
-      if (length > 0) ListDirectory(directory, length);
+      const uint64_t first_count = listed_inode_count;
+      const uint64_t entry_count = length > 0 ? ListDirectory(directory, length) : 0;
+      has_listed_inodes = entry_count > 0 && listed_inode_count - first_count >= entry_count;
     } else if (type == kWatch) {
       slot.watch_ids.at(watch_count++) = AddDirectoryWatch(inotify, directory, offset);
-    } else if (type == kLookup) {
-      LookUpName(directory, name);
+    } else if (type == kLookup || type == kListedLookup) {
+      if (type == kLookup || !has_listed_inodes) LookUpName(directory, name);
     } else if (char first_byte = 0; type == kReadLink) {
       std::ignore = readlinkat(directory.get(), name, &first_byte, 1);
     } else if (type == kSequentialRead) {

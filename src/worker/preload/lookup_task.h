@@ -22,6 +22,8 @@ class LookupTaskEncoder {
   void AddWatch(uint32_t event_mask);
   // These concern a name in that directory.
   void AddLookup(std::string_view name);
+  // Like AddLookup, for a present name. It is skipped if the listing has created its inode.
+  void AddListedLookup(std::string_view name);
   void AddReadLink(std::string_view name);
   // Makes the kernel read a range of a file with READ requests.
   void AddReadAhead(std::string_view name, uint64_t offset, uint64_t length);
@@ -39,7 +41,8 @@ class LookupTaskEncoder {
 };
 
 // Runs an encoded task beneath the root `mount`. Errors are ignored: the job then makes the request
-// itself.
-void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify);
+// itself. See PreloadProcess::CountListedInodes for `listed_inode_count`.
+void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify,
+                   const std::atomic<uint64_t>& listed_inode_count);
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/close_range.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -59,6 +60,7 @@ void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
 
 struct PreloadProcess::SharedMemory {
   std::array<std::atomic<uint32_t>, kMaxThreadsPerKind> lookup_thread_ids;
+  std::array<std::atomic<uint64_t>, kMaxThreadsPerKind> listed_inode_counts;  // By thread.
   std::atomic<size_t> lookup_thread_count;
   std::array<std::array<PreloadSlot, kMaxThreadsPerKind + kSpareSlotCount>,
              kPreloadTaskKinds.size()>
@@ -108,6 +110,10 @@ PreloadProcess::~PreloadProcess() {
 void PreloadProcess::RunChild(int device_descriptor, int lookup_socket, int store_socket) const {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "zenith-preload");
+  // By default, glibc returns the memory of each decoded block, and the next one faults it in
+  // again.
+  mallopt(M_MMAP_THRESHOLD, kBytesPerThread);
+  mallopt(M_TRIM_THRESHOLD, kBytesPerThread);
   CloseOtherDescriptors({device_descriptor, lookup_socket, store_socket});
   const auto run_stores = [=, this] {
     prctl(PR_SET_NAME, "zenith-store");
@@ -129,9 +135,8 @@ void PreloadProcess::RunChild(int device_descriptor, int lookup_socket, int stor
 }
 
 void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descriptor) const {
-  if (kind == PreloadTaskKind::kLookup) {
-    memory_->lookup_thread_ids.at(memory_->lookup_thread_count++) = gettid();
-  }
+  const size_t lookup_index = kind == PreloadTaskKind::kLookup ? memory_->lookup_thread_count++ : 0;
+  if (kind == PreloadTaskKind::kLookup) memory_->lookup_thread_ids.at(lookup_index) = gettid();
   static BlockCache cache([] { return GetShareBytes(kPreloadBlockMemory); });
   while (true) {
     size_t slot_index = 0;
@@ -144,7 +149,8 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
     ++slot.handover_count;
     kind == PreloadTaskKind::kStore
         ? RunStoreTask(slot, buffer_pool_->GetReadOnlyBytes(), device_descriptor, cache)
-        : RunLookupTask(slot, descriptors[0], descriptors[1]);
+        : RunLookupTask(slot, descriptors[0], descriptors[1],
+                        memory_->listed_inode_counts[lookup_index]);
     ++slot.handover_count;
     SendWithDescriptor(socket, {&part, 1}, -1);
   }
@@ -154,6 +160,13 @@ bool PreloadProcess::HasThread(uint32_t thread_id) const {
   return thread_id != 0 && std::ranges::any_of(memory_->lookup_thread_ids, [&](const auto& id) {
            return id.load(std::memory_order_relaxed) == thread_id;
          });
+}
+
+void PreloadProcess::CountListedInodes(uint32_t thread_id, uint64_t inode_count) const {
+  for (size_t index = 0; thread_id != 0 && index < kMaxThreadsPerKind; ++index) {
+    if (memory_->lookup_thread_ids[index] == thread_id)
+      memory_->listed_inode_counts[index] += inode_count;
+  }
 }
 
 size_t PreloadProcess::GetSlotCount(PreloadTaskKind kind) const {

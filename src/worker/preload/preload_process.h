@@ -34,6 +34,8 @@ class PreloadProcess {
   ~PreloadProcess();
 
   bool HasThread(uint32_t thread_id) const;
+  // If `thread_id` is a lookup thread, tells it that its listing creates `inode_count` inodes.
+  void CountListedInodes(uint32_t thread_id, uint64_t inode_count) const;
 
   size_t GetSlotCount(PreloadTaskKind kind) const;
   PreloadSlot& GetSlot(PreloadTaskKind kind, size_t slot_index) const;

@@ -40,7 +40,13 @@ void AddDirectoryLookups(std::span<const PrefetchStep> steps, LookupTaskEncoder&
   for (const PrefetchStep& step : steps) {
     const std::string_view name = step.GetName();
     if (name.empty() || std::exchange(last_name, name) == name) continue;
-    step.entry&& step.entry->is_symlink() ? task.AddReadLink(name) : task.AddLookup(name);
+    if (step.entry == nullptr) {
+      task.AddLookup(name);
+    } else if (step.entry->is_symlink()) {
+      task.AddReadLink(name);
+    } else {
+      task.AddListedLookup(name);
+    }
   }
 }
 

@@ -29,6 +29,10 @@ class Preloader final : public PreloadTarget {
   bool IsOwnRequest(const Request& request) const {
     return options_.process != nullptr && options_.process->HasThread(request.header().pid);
   }
+  // Call before a reply to READDIRPLUS that creates `inode_count` inodes.
+  void ObserveListedInodes(const Request& request, uint64_t inode_count) const {
+    if (options_.process) options_.process->CountListedInodes(request.header().pid, inode_count);
+  }
   // Call once for each READ that will be answered.
   void ObserveRead(const Node& file, const fuse_read_in& read);
 

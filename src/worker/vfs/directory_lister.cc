@@ -219,6 +219,10 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   if (reply.bytes().empty()) {
     context_.listing_preloader().ObserveListing(request, node, *directory->listing, call.reader());
   }
+  if (adds_lookups) {
+    context_.preloader().ObserveListedInodes(
+        request, reply.cookie().index - std::max<uint64_t>(cookie.index, kDotEntryCount));
+  }
   context_.channel().SendReply(request, reply.bytes());
   return OkStatus();
 }
