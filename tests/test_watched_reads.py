@@ -120,7 +120,7 @@ def test_an_access_proves_no_block_that_it_may_not_need(cluster, file_bytes, rea
 
 @pytest.mark.sanitizers
 def test_a_dense_job_gets_whole_packages_and_reports_only_what_it_uses(cluster):
-    packages = generate_packages(60, 2 * KIB)
+    packages = generate_packages(200, 2 * KIB)  # The job reads under an eighth.
     contents = publish_without_history(cluster, packages)
     mount = cluster.start_mount()
     check_files(mount, contents, ["bin/job"])
@@ -153,6 +153,17 @@ def test_a_dense_job_gets_whole_packages_and_reports_only_what_it_uses(cluster):
         return len(used_names - paths) <= len(used_names) / 16
 
     wait_for_release(cluster, "/app/v2", has_exact_trace)
+
+
+def test_a_dense_job_gets_packages_before_it_enters_them(cluster):
+    packages = generate_packages(40, 2 * KIB)
+    contents = publish_without_history(cluster, packages)
+    mount = cluster.start_mount("--no-trace-reports")
+    for package in packages[:6]:
+        read_package(mount, contents, list(package))
+    read_count = wait_for_final_value(mount, KERNEL_READS)
+    check_files(mount, contents, merge_packages(packages[6:]))
+    assert mount.get_metric(KERNEL_READS) - read_count < 10
 
 
 def test_a_job_that_stops_reading_densely_wastes_a_bounded_amount(cluster):

@@ -16,13 +16,22 @@ constexpr WasteBudget::Limits kRestLimits{.initial_bytes = 24 * kMiB, .waste_rat
 constexpr uint64_t kMinSubtreeEntries = 32;
 // A Python package, whose sources stay unread beside their bytecode, does not reach this.
 constexpr uint64_t kMinDensePercent = 60;
+// A job that has read this fraction of a directory, package by package, probably goes on.
+constexpr uint64_t kDenseEntriesPerRead = 8;
 constexpr uint64_t kMinBinaryCount = 3;
 constexpr uint64_t kMinWholeBinaryPercent = 75;
 constexpr int64_t kBatchBytes = 16 * kMiB;
 // With this ratio, the hints that one miss earns keep a WAN of 1 Gbit/s busy until the next miss.
-constexpr uint64_t kDistantBytesPerUsedByte = 16;
+constexpr uint64_t kDistantBytesPerUsedByte = 32;
 // In a larger directory, the hinted packs would seldom be the ones that the job needs next.
 constexpr uint64_t kMaxDirectoryBytesPerUsedByte = 1024;
+
+// A job that maps only a few pages of a library still waits a WAN round trip for their pack.
+std::shared_ptr<const ReadPattern> GetHintPattern() {
+  static const std::shared_ptr<const ReadPattern> kPattern(
+      new ReadPattern{.reads_binaries_whole = true});
+  return kPattern;
+}
 
 }  // namespace
 
@@ -66,7 +75,7 @@ bool SubtreeLoader::ObserveRead(const Access& read, bool is_traced) {
   if (read.offset > 0 || !MarkCounted(path, read.entry->name)) return false;
   const Ancestors ancestors = CountReads(path, 1, is_traced);
   if (is_traced) return false;
-  LoadHalfReadSubtree(ancestors);
+  LoadRestOfSubtree(ancestors);
   return TryLoadEnteredSubtree(ancestors) && is_read_whole;
 }
 
@@ -79,7 +88,7 @@ void SubtreeLoader::ObserveHiddenAccesses(const PrefetchDirectory& directory,
     used_bytes += access.file_size;
   }
   const Ancestors ancestors = CountReads(directory.path, read_count, /*is_traced=*/!is_own);
-  if (is_own) LoadHalfReadSubtree(ancestors);
+  if (is_own) LoadRestOfSubtree(ancestors);
   if (is_own || options_.pattern->is_unordered) ExtendDistantLoad(ancestors, used_bytes);
 }
 
@@ -146,11 +155,12 @@ bool SubtreeLoader::TryLoadEnteredSubtree(const Ancestors& ancestors) {
   return false;
 }
 
-void SubtreeLoader::LoadHalfReadSubtree(const Ancestors& ancestors) {
+void SubtreeLoader::LoadRestOfSubtree(const Ancestors& ancestors) {
   for (const std::shared_ptr<Directory>& directory : ancestors) {
     if (directory->is_loaded_on_entry || directory->is_rest_loaded) return;
+    const uint64_t entries_per_read = directory->HasDenseChildren() ? kDenseEntriesPerRead : 2;
     if (directory->counts.entry_count >= kMinSubtreeEntries &&
-        2 * directory->untraced_read_count >= directory->counts.entry_count) {
+        entries_per_read * directory->untraced_read_count >= directory->counts.entry_count) {
       directory->is_rest_loaded = StartLoad(*directory, rest_stream_) != nullptr;
     }
   }
@@ -189,7 +199,7 @@ std::shared_ptr<SubtreeLoader::Load> SubtreeLoader::StartLoad(const Directory& d
                 .on_hidden_accesses = options_.on_hidden_accesses,
                 .is_unordered = true,
                 .is_untraced = true},
-               {directory.path, *entry, options_.pattern,
+               {directory.path, *entry, is_stored ? options_.pattern : GetHintPattern(),
                 is_stored ? walked_ : std::make_shared<WalkedDirectories>()},
                max_bytes});
   ContinueLoad(load);

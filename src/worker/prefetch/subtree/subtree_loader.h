@@ -12,7 +12,8 @@ namespace zenith {
 //   is loaded whole.
 // - That directory's other catalogs are fetched, and at a cold site its packs are hinted, in
 //   proportion to what the job has used of those children.
-// - Once the job has read half of a subtree without a trace, the rest follows.
+// - Once the job has read half of a subtree without a trace, or an eighth of such a directory, the
+//   rest follows as the budget grows.
 // Not thread-safe; never blocks.
 class SubtreeLoader {
  public:
@@ -59,7 +60,7 @@ class SubtreeLoader {
   Ancestors CountReads(std::string_view path, uint64_t read_count, bool is_traced);
   void ObserveBinaryRead(const Access& read);
   bool TryLoadEnteredSubtree(const Ancestors& ancestors);
-  void LoadHalfReadSubtree(const Ancestors& ancestors);
+  void LoadRestOfSubtree(const Ancestors& ancestors);
   void ExtendDistantLoad(const Ancestors& ancestors, uint64_t used_bytes);
   // Returns null if `directory` is no longer in memory.
   std::shared_ptr<Load> StartLoad(const Directory& directory, const PrefetchStreamPtr& stream,
