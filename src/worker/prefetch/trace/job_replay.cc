@@ -186,7 +186,10 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
   if (is_miss) budget_->RecordMiss({.content_bytes = step.length});
   AppendSteps(traces, inferred_units, inferred_steps);
   if (is_file && (predicts_content_ || traced_lookup_count_ >= kMinTracedLookupCount)) {
-    if (!std::exchange(release.is_started, true)) replay_count.Increment();
+    if (!std::exchange(release.is_started, true)) {
+      replay_count.Increment();
+      ++traces.replay_count;
+    }
     if (std::exchange(release.is_exhausted, false) || !IsLive(&release)) {
       active_releases_.remove(&release);
       active_releases_.insert(std::ranges::find(active_releases_, false, IsLive), &release);
@@ -217,6 +220,7 @@ void JobReplay::Refill() {
 
 void JobReplay::RefillQueue(const Queue& queue, Release& release) {
   release.replay.SetDense(pattern_->is_dense);
+  release.replay.SetShared(release.traces->replay_count > 1);
   if (release.replay.IsUnordered()) pattern_->is_unordered = true;
   // An urgent stream queues few chunks, so that the predictions for a later miss do not wait. A
   // dense job stays longer in a package. Queued steps also keep their catalogs in memory.

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -35,6 +36,7 @@ struct ReleaseTraces {
   const absl::flat_hash_map<size_t, std::optional<uint32_t>> masked_paths;
   const uint64_t memory_bytes =
       kKiB + model.EstimateMemoryBytes() + catalogs.size() * sizeof(ObjectRef);
+  mutable std::atomic<uint64_t> replay_count = 0;  // The jobs that have started to replay them.
 };
 
 using ReleaseTracesPtr = std::shared_ptr<const ReleaseTraces>;

@@ -153,7 +153,8 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
       if (states_[unit].is_inferred || !is_probable(item.traces)) continue;
       // These are the names and listings of other programs, which later runs would preload in vain.
       if (item.kind != StepKind::kRead && is_dense_ && IsUnordered()) continue;
-      states_[unit].is_deferred = item.kind == StepKind::kRead && !used_files_[item.path_index] &&
+      states_[unit].is_deferred = !is_shared_ && item.kind == StepKind::kRead &&
+                                  !used_files_[item.path_index] &&
                                   reported_classes_.contains(GetFileClass(item.path_index));
       if (!states_[unit].is_deferred) InferUnit(unit, inferred_units);
     }

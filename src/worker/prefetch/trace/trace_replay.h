@@ -39,6 +39,8 @@ class TraceReplay {
 
   // See ReadPattern::is_dense.
   void SetDense(bool is_dense) { is_dense_ = is_dense; }
+  // Other jobs of the mount preload the same files, and then get the reports of their reads.
+  void SetShared(bool is_shared) { is_shared_ = is_shared; }
   // True for a dense job that no trace describes. It probably uses what any similar trace does.
   bool IsNewDenseJob() const { return is_dense_ && ranking_.selection().agreeing_traces == 0; }
 
@@ -127,6 +129,7 @@ class TraceReplay {
   std::optional<std::vector<Cursor>> packages_;
   bool was_unordered_ = false;
   bool is_dense_ = false;
+  bool is_shared_ = false;
   // Limits the content that only a new leader predicts, because a single file can change the
   // leader.
   struct SlowStart {

@@ -395,6 +395,15 @@ TEST(TraceReplayTest, InfersOnlyTheFilesWhoseReadsWouldNotBeReported) {
                                       "d/two.so", "d/two.so"}));
 }
 
+TEST(TraceReplayTest, InfersAWholeChunkIfAnotherJobMayGetTheReports) {
+  WatchedJob job(MakeTrace({"a"}, 8));
+  job.replay.SetShared(true);
+  job.RequestRead("a/0");
+  job.replay.TakeChunk(TraceReplay::Kind::kOrdered);
+  job.ReportRead("a/1");
+  EXPECT_EQ(job.ListInferredPaths().size(), 7);
+}
+
 TEST(TraceReplayTest, AFewJumpsMakeOnlyADenseJobUnordered) {
   for (const bool is_dense : {false, true}) {
     WatchedJob job(MakeTrace({"a"}, 20'000));
