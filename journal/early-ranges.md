@@ -1,5 +1,7 @@
 # A demanded range ahead of its pack
 
+> The early range is now an ordinary cached range: see [partial-packs.md](partial-packs.md).
+
 **Problem.** A proxy answered a miss once it had the whole pack. At 200 Mbit/s and 250 ms, 300 scattered small files of ROOT took 10.7 s, and
 moved 86 MB across the WAN for 1.2 MB of content. Each serial miss paid a round trip, and then the transfer of 2 MiB.
 

@@ -1,6 +1,7 @@
 """The proxies of a site keep two copies of what it uses, and fill each other over the LAN."""
 
 import contextlib
+import itertools
 import random
 import shutil
 import signal
@@ -45,9 +46,13 @@ def list_fetched_packs(cluster, wan):
     return [path for path in wan.paths if path in pack_paths]
 
 
+def has_pack(cluster, proxy, path):
+    return is_cached(proxy, path, (cluster.origin.directory / path[1:]).stat().st_size)
+
+
 def wait_for_copies(cluster, wan, pack_paths):
     for path in set(pack_paths):
-        wait_until(lambda: sum(is_cached(proxy, path) for proxy in cluster.proxies) >= 2,
+        wait_until(lambda: sum(has_pack(cluster, proxy, path) for proxy in cluster.proxies) >= 2,
                    f"two copies of {path}")
     assert len(set(pack_paths)) >= 8
     wan.paths.clear()
@@ -83,18 +88,24 @@ def test_an_emptied_and_an_added_proxy_fill_from_their_siblings(cluster, wan):
         run_job(cluster, wan)
     pack_paths = list_fetched_packs(cluster, wan)
     wait_for_copies(cluster, wan, pack_paths)
+    # After a failover, the two workers may have asked different proxies for a pack.
+    for path, proxy, worker_id in itertools.product(set(pack_paths), proxies, (1, 2)):
+        size = (cluster.origin.directory / path[1:]).stat().st_size
+        send_request(proxy, f"{wan.url}/prefetch", f"{path[9:].replace('/', '')} {size}".encode(),
+                     {"Zenith-Fetch": f"worker={worker_id}"})
     for proxy in proxies:
         proxy.stop()
         shutil.rmtree(proxy.directory)
         proxy.start()
-        wait_until(lambda: all(is_cached(proxy, path) for path in pack_paths), "the copies")
+        wait_until(lambda: all(has_pack(cluster, proxy, path) for path in pack_paths),
+                   "the copies")
     added = cluster.start_proxy(*(f"--sibling={proxy.url}" for proxy in proxies), allowed=[wan])
-    wait_until(lambda: all(is_cached(added, path) for path in pack_paths), "the copies")
+    wait_until(lambda: all(has_pack(cluster, added, path) for path in pack_paths), "the copies")
     assert list_fetched_packs(cluster, wan) == []
 
 
-def request_object(proxy, url):
-    request = urllib.request.Request(url)
+def send_request(proxy, url, body=None, headers=None):
+    request = urllib.request.Request(url, body, headers or {})
     request.set_proxy(f"127.0.0.1:{proxy.port}", "http")
     with contextlib.suppress(urllib.error.HTTPError):
         return urllib.request.build_opener().open(request).read()
@@ -106,12 +117,12 @@ def test_a_proxy_that_has_purged_takes_nothing_from_a_sibling_that_has_not(clust
     with FaultRelay(origin.port) as relay:
         current, lagging = link_siblings([cluster.start_proxy(allowed=[upstream])
                                           for upstream in (origin, relay)])
-        assert request_object(lagging, relay.url + path)
+        assert send_request(lagging, relay.url + path)
         relay.is_cut = True
         arguments = expire_secret(cluster, source)
         cluster.run_publisher_command("purge", *arguments, "--server", current.url, "--timeout=2m")
         for _ in range(2):
-            assert request_object(current, origin.url + path) is None
+            assert send_request(current, origin.url + path) is None
             wait_until(lambda: "same purges" in "".join(list_sibling_errors(current)))
             current.restart()
         assert list_copies(lagging.directory, SECRET)

@@ -195,7 +195,10 @@ def test_a_repack_keeps_the_traces_exact_and_is_pushed(site):
     site.run_publisher_command("repack", "/app/v1")
     release = wait_for_release(site, "/app/v1", lambda item: item["bundle"] != old_push["bundle"])
     assert release["traces"][0]["exact"]
-    assert wait_for_push(site, proxy, "/app/v1")["total_bytes"] < old_push["total_bytes"] / 2
+    traced_bytes = sum(len(make_release(1)[name]) for name in JOB_FILES[::4])
+    assert wait_for_push(site, proxy, "/app/v1")["total_bytes"] == traced_bytes
+    assert old_push["total_bytes"] == traced_bytes
+    assert proxy.get_metric("zenith_proxy_pushed_bytes_total") == 2 * traced_bytes
 
 
 def test_the_reads_of_a_transaction_are_not_reported(site, tmp_path, monkeypatch):

@@ -39,12 +39,17 @@ StatusOr<std::string> Decompress(std::string_view frame, size_t content_size) {
   return content;
 }
 
+StatusOr<size_t> GetFirstFrameSize(std::string_view data) {
+  const size_t frame_size = ZSTD_findFrameCompressedSize(data.data(), data.size());
+  if (ZSTD_isError(frame_size)) return DataLossError("incomplete zstd frame");
+  return frame_size;
+}
+
 StatusOr<std::string> DecompressFirstFrame(std::string_view data, size_t max_content_size) {
   // The error values of ZSTD_getFrameContentSize exceed every size.
   const uint64_t content_size = ZSTD_getFrameContentSize(data.data(), data.size());
   if (content_size > max_content_size) return DataLossError("no zstd frame of a permitted size");
-  const size_t frame_size = ZSTD_findFrameCompressedSize(data.data(), data.size());
-  if (ZSTD_isError(frame_size)) return DataLossError("incomplete zstd frame");
+  ZENITH_ASSIGN_OR_RETURN(const size_t frame_size, GetFirstFrameSize(data));
   return Decompress(data.substr(0, frame_size), content_size);
 }
 

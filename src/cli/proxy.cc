@@ -53,6 +53,8 @@ void DefineProxy(Command& command) {
   command.AddParsedOption("--push-budget", "SIZE", options->daily_push_bytes, ParseByteSize,
                           "Bytes per day to fetch ahead of jobs, as access traces predict them "
                           "(default: a quarter of --cache-size)");
+  command.AddFlag("--whole-packs", options->fetches_whole_packs,
+                  "Fetch whole packs instead of the needed ranges: more WAN bytes, fewer misses");
   command.AddOption("--peer-threshold", options->peer_threshold,
                     "Number of workers fetching at once from which they use peers; 0: always");
   command.AddCustomOption("--site", "NAME", "Report this site's state and usage to the origin",

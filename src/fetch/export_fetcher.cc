@@ -81,7 +81,7 @@ class ExportFetcher final : public Fetcher {
     StartTask<HttpClientResponse>(FetchPriority::kDemand, respond, std::move(callback));
   }
 
-  void SendHints(std::span<const ObjectRef> /*objects*/, HintPriority /*priority*/) override {}
+  void SendHints(std::span<const ObjectPart> /*objects*/, HintPriority /*priority*/) override {}
   void Schedule(Duration delay, std::function<void()> task) override {
     timers_->Schedule(std::chrono::ceil<std::chrono::milliseconds>(delay), std::move(task));
   }

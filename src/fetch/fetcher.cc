@@ -68,7 +68,7 @@ class FetcherImpl final : public Fetcher {
   std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                                          FetchPolicy policy, BytesCallback callback) override;
   void FetchManifest(const ManifestRequest& request, ManifestCallback callback) override;
-  void SendHints(std::span<const ObjectRef> objects, HintPriority priority) override {
+  void SendHints(std::span<const ObjectPart> objects, HintPriority priority) override {
     hint_sender_.Send(objects, priority, fetches_.worker_id());
   }
   void SendRequest(HttpClientRequest request, HttpClient::Callback callback) override;

@@ -106,7 +106,7 @@ class Fetcher {
 
   // Asks the Zenith proxies that own `objects` to pull them over the WAN, in order. Best effort;
   // does nothing for objects that another kind of source would serve.
-  virtual void SendHints(std::span<const ObjectRef> objects, HintPriority priority) = 0;
+  virtual void SendHints(std::span<const ObjectPart> objects, HintPriority priority) = 0;
 
   // Sends `request` on the best route; its `url` is a path below the repository's URL. A GET is
   // hedged at the other proxies. A failure counts against no source.

@@ -432,10 +432,27 @@ TEST_F(FetcherTest, SpreadsAHotObject) {
 
 TEST_F(FetcherTest, SendsEachHintToTheOwningProxy) {
   CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
-  fetcher_->SendHints({&object_, 1}, HintPriority::kNormal);
+  fetcher_->SendHints({{{object_}}}, HintPriority::kNormal);
   FakeServer* owner = RankProxies().first;
   ASSERT_TRUE(WaitUntil([&] { return !owner->GetHints().empty(); }));
   EXPECT_EQ(owner->GetHints(), (std::vector<PrefetchHint>{{object_.hash, object_.size}}));
+}
+
+TEST_F(FetcherTest, HintsTheWholeObjectAtAProxyThatRejectsRanges) {
+  CreateFetcher({&replica_}, {&proxy_});
+  std::promise<std::string> accepted_body;
+  proxy_.SetFault([&](const HttpRequest& request, HttpResponse& response) {
+    if (request.path != kPrefetchUrlPath) return true;
+    if (request.body.ends_with(" 0-0\n")) {
+      response.status = 400;
+    } else {
+      accepted_body.set_value(request.body);
+    }
+    return true;
+  });
+  fetcher_->SendHints({{{object_, {{0, 1}}}}}, HintPriority::kNormal);
+  EXPECT_EQ(accepted_body.get_future().get(), EncodePrefetchHints({&object_, 1}));
+  proxy_.SetFault(nullptr);
 }
 
 TEST_F(FetcherTest, ASlowHitInAnotherCacheIsNoMiss) {

@@ -11,20 +11,21 @@
 
 namespace zenith {
 
-// Hints are never retried, and are dropped while many are unanswered. Thread-safe.
+// Hints are dropped while many are unanswered. A proxy that rejects their ranges gets them again as
+// whole objects. Thread-safe.
 class HintSender {
  public:
   HintSender(HttpClient& http, const SourceSelector& selector, FetchCounters& counters)
       : http_(http), selector_(selector), counters_(counters) {}
 
-  void Send(std::span<const ObjectRef> objects, HintPriority priority, uint64_t worker_id);
+  void Send(std::span<const ObjectPart> objects, HintPriority priority, uint64_t worker_id);
 
   // Turns the speculative request for `object` that waits on `route` into demand. Never dropped.
   void SendPromotion(Route route, const ObjectRef& object, uint64_t worker_id);
 
  private:
-  void SendToProxy(int proxy, std::span<const PrefetchHint> hints, const HttpHeaders& headers);
-  void StartRequest(Route route, std::span<const PrefetchHint> hints, HttpHeaders headers);
+  void SendToProxy(int proxy, std::vector<ObjectPart> hints, const HttpHeaders& headers);
+  void StartRequest(Route route, std::vector<ObjectPart> hints, HttpHeaders headers);
 
   HttpClient& http_;
   const SourceSelector& selector_;

@@ -34,7 +34,7 @@ class PeerFetcher final : public Fetcher {
     fallback_->FetchManifest(request, std::move(callback));
   }
 
-  void SendHints(std::span<const ObjectRef> objects, HintPriority priority) override {
+  void SendHints(std::span<const ObjectPart> objects, HintPriority priority) override {
     fallback_->SendHints(objects, priority);
   }
 

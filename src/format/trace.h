@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "format/object_ref.h"
+#include "format/object_part.h"
 #include "format/path_table.h"
 #include "format/profile.h"
 
@@ -100,6 +100,11 @@ struct TraceBundle {
   // The objects that the traces need, most urgent first. `catalogs` includes extent pages.
   std::vector<ObjectRef> catalogs;
   std::vector<ObjectRef> packs;
+  // The ObjectPart::ranges that the traces read, for the first of `packs`. The other packs are
+  // guesses. Empty if the origin is 0.4.0 or earlier.
+  std::vector<RangeList> pack_ranges;
+  // The traces were mapped from other content, so jobs will read more than `pack_ranges`.
+  bool is_predicted = false;
 };
 
 struct TraceIndexEntry {

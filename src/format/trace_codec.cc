@@ -18,6 +18,8 @@ constexpr uint64_t kMaxContentBytes = 32 * kMiB;
 // Version 2 lies in a skippable zstd frame before the frame of version 1. Releases up to 0.4.0 skip
 // it, and so get as much of the traces as their limits allow.
 constexpr std::string_view kSkippableFrameMagic = "\x52\x2A\x4D\x18";
+// The ranges of a bundle's packs lie in another skippable frame, at the end.
+constexpr std::string_view kRangeFrameMagic = "\x53\x2A\x4D\x18";
 constexpr size_t kFrameSizeBytes = 4;
 constexpr uint64_t kMaxVersion2ContentBytes = 64 * kMiB;
 constexpr size_t kMaxBundleObjects = 65'536;
@@ -37,9 +39,9 @@ std::string EncodeMessage(std::string_view magic, const ByteWriter& content,
   return writer.TakeBytes();
 }
 
-std::string EncodeSkippableFrame(const ByteWriter& content) {
+std::string EncodeSkippableFrame(std::string_view magic, const ByteWriter& content) {
   const std::string payload = Compress(content.bytes(), kZstdLevel);
-  std::string frame(kSkippableFrameMagic);
+  std::string frame(magic);
   for (size_t index = 0; index < kFrameSizeBytes; ++index) {
     frame += static_cast<char>(payload.size() >> 8 * index);
   }
@@ -72,7 +74,7 @@ std::string EncodeSetMessage(std::string_view magic, const TraceSet& set,
   for (TraceSet part = MakeTraceSet(set.paths, set.traces);; part = shorten(std::move(part))) {
     const ByteWriter content = encode_content(part, WriteTraceSet);
     if (content.bytes().size() > kMaxVersion2ContentBytes) continue;
-    const std::string frame = EncodeSkippableFrame(content);
+    const std::string frame = EncodeSkippableFrame(kSkippableFrameMagic, content);
     for (const ByteWriter* version1_content :
          {does_head_fit ? &head_content : &empty_content, &empty_content}) {
       std::string message = EncodeMessage(magic, *version1_content, frame);
@@ -108,6 +110,36 @@ auto DecodeMessage(std::string_view bytes, std::string_view magic, std::string_v
   return FinishDecoding(reader, std::move(value), description);
 }
 
+// `message` is the valid encoding of `bundle`.
+StatusOr<TraceBundle> DecodePackRanges(std::string_view message, TraceBundle bundle) {
+  ByteReader header(message.substr(kBundleMagic.size()));
+  header.ReadVarint();  // The version.
+  header.ReadVarint();  // The size of the content.
+  std::string_view frames = header.ReadBytes(header.remaining_size());
+  while (!frames.empty() && !frames.starts_with(kRangeFrameMagic)) {
+    frames.remove_prefix(GetFirstFrameSize(frames).value_or(frames.size()));
+  }
+  if (frames.empty()) return bundle;
+  frames.remove_prefix(std::min(frames.size(), kRangeFrameMagic.size() + kFrameSizeBytes));
+  const std::string content = DecompressFirstFrame(frames, kMaxTraceMessageBytes).value_or("");
+  ByteReader reader(content);
+  bundle.is_predicted = ReadBool(reader);
+  bundle.pack_ranges = ReadList(reader, bundle.packs.size(), ReadRangeList);
+  return FinishDecoding(reader, std::move(bundle), "list of ranges in the trace bundle");
+}
+
+// Returns nothing if the frame would exceed `max_size`. Proxies then fetch whole packs.
+std::string EncodePackRanges(const TraceBundle& bundle, size_t max_size) {
+  const size_t count = std::min(bundle.pack_ranges.size(), kMaxBundleObjects);
+  ByteWriter content;
+  content.WriteVarint(bundle.is_predicted ? 1 : 0);
+  content.WriteVarint(count);
+  for (size_t index = 0; index < count; ++index) WriteRangeList(content, bundle.pack_ranges[index]);
+  const std::string frame = EncodeSkippableFrame(kRangeFrameMagic, content);
+  const bool does_fit = frame.size() <= max_size && content.bytes().size() <= kMaxTraceMessageBytes;
+  return count > 0 && does_fit ? frame : "";
+}
+
 std::string ReadReleasePath(ByteReader& reader) {
   const std::string_view path = reader.ReadString(kMaxTracePathBytes);
   if (!path.empty() && (!IsValidStepPath(path) || path.starts_with("../"))) reader.Fail();
@@ -134,7 +166,7 @@ StatusOr<TraceReport> DecodeTraceReport(std::string_view bytes) {
 }
 
 std::string EncodeTraceBundle(const TraceBundle& bundle) {
-  return EncodeSetMessage(kBundleMagic, bundle.set, [&](ByteWriter& writer, SetWriter write_set) {
+  const auto write_content = [&](ByteWriter& writer, SetWriter write_set) {
     write_set(writer);
     for (const auto* objects : {&bundle.catalogs, &bundle.packs}) {
       const size_t count = std::min(objects->size(), kMaxBundleObjects);
@@ -142,16 +174,20 @@ std::string EncodeTraceBundle(const TraceBundle& bundle) {
       for (const ObjectRef& object : std::span(*objects).first(count))
         WriteObjectRef(writer, object);
     }
-  });
+  };
+  const std::string message = EncodeSetMessage(kBundleMagic, bundle.set, write_content);
+  return message + EncodePackRanges(bundle, kMaxTraceMessageBytes - message.size());
 }
 
 StatusOr<TraceBundle> DecodeTraceBundle(std::string_view bytes) {
-  return DecodeMessage(
-      bytes, kBundleMagic, "trace bundle", [](ByteReader& reader, SetReader read_set) {
-        return TraceBundle{.set = read_set(reader),
-                           .catalogs = ReadList(reader, kMaxBundleObjects, ReadObjectRef),
-                           .packs = ReadList(reader, kMaxBundleObjects, ReadObjectRef)};
-      });
+  const auto read_content = [](ByteReader& reader, SetReader read_set) {
+    return TraceBundle{.set = read_set(reader),
+                       .catalogs = ReadList(reader, kMaxBundleObjects, ReadObjectRef),
+                       .packs = ReadList(reader, kMaxBundleObjects, ReadObjectRef)};
+  };
+  ZENITH_ASSIGN_OR_RETURN(TraceBundle bundle,
+                          DecodeMessage(bytes, kBundleMagic, "trace bundle", read_content));
+  return DecodePackRanges(bytes, std::move(bundle));
 }
 
 std::string EncodeTraceIndex(const TraceIndex& index) {

@@ -88,6 +88,19 @@ TraceSet MakeLargeSet(size_t file_count, size_t random_name_bytes) {
   return MakeTraceSet(paths.table(), {trace});
 }
 
+TEST(TraceTest, TheRangesOfABundleAreInvisibleToReleasedReaders) {
+  const TraceBundle bundle{.set = BuildTraceSet(kTraces),
+                           .packs = {kObject, kObject, kObject},
+                           .pack_ranges = {{{0, 2}, {5, 1}}, {}},
+                           .is_predicted = true};
+  const std::string bytes = LoadGoldenFile("trace_store_bundle.ranges", EncodeTraceBundle(bundle));
+  const TraceBundle decoded = DecodeTraceBundle(bytes).value();
+  EXPECT_EQ(decoded.pack_ranges, bundle.pack_ranges);
+  EXPECT_TRUE(decoded.is_predicted);
+  EXPECT_EQ(DecodeVersion1(EncodeTraceBundle(bundle)).CountSteps(), bundle.set.CountSteps());
+  EXPECT_FALSE(DecodeTraceBundle(bytes.substr(0, bytes.size() - 1)).ok());
+}
+
 TEST(TraceTest, DecodesTheGoldenBundleOfVersion2) {
   std::vector<Trace> traces = kTraces;
   traces[0].attributes.is_truncated = traces[1].attributes.is_page_exact = true;

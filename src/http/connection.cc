@@ -264,24 +264,20 @@ void HttpConnection::Write() {
 ssize_t HttpConnection::SendNextPart() {
   const size_t header_offset = std::min<uint64_t>(sent_size_, response_header_.size());
   const std::string_view header = std::string_view(response_header_).substr(header_offset);
-  const uint64_t body_offset = sent_size_ - header_offset;
-  const uint64_t body_size =
-      std::min(response_body_.size() - body_offset, http_tuning::kMaxBytesPerTurn);
+  const HttpBody body = response_body_.GetContiguousPart(sent_size_ - header_offset);
+  const uint64_t body_size = std::min(body.size(), http_tuning::kMaxBytesPerTurn);
   const int descriptor = socket_.native_handle();
-  if (!response_body_.is_file()) {
-    std::array<iovec, 2> parts{
-        {{const_cast<char*>(header.data()), header.size()},
-         {const_cast<char*>(response_body_.bytes().data()) + body_offset, body_size}}};
+  if (!body.is_file()) {
+    std::array<iovec, 2> parts{{{const_cast<char*>(header.data()), header.size()},
+                                {const_cast<char*>(body.bytes().data()), body_size}}};
     msghdr message{};
     message.msg_iov = parts.data();
     message.msg_iovlen = parts.size();
     return sendmsg(descriptor, &message, 0);
   }
-  if (!header.empty()) {
-    return send(descriptor, header.data(), header.size(), body_size > 0 ? MSG_MORE : 0);
-  }
-  auto file_offset = static_cast<off_t>(response_body_.file_offset() + body_offset);
-  return sendfile(descriptor, response_body_.descriptor(), &file_offset, body_size);
+  if (!header.empty()) return send(descriptor, header.data(), header.size(), MSG_MORE);
+  auto file_offset = static_cast<off_t>(body.file_offset());
+  return sendfile(descriptor, body.descriptor(), &file_offset, body_size);
 }
 
 void HttpConnection::FinishResponse() {

@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/byte_range.h"
+
 namespace zenith {
 
 // An ordered list of header fields. Names are compared without case. Not thread-safe.
@@ -36,13 +38,6 @@ class HttpHeaders {
 
  private:
   std::vector<Field> fields_;
-};
-
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t size = 0;
-
-  bool operator==(const ByteRange&) const = default;
 };
 
 // Interprets the value of a Range header for a body of `body_size` bytes. Returns std::nullopt if

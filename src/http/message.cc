@@ -1,5 +1,6 @@
 #include "http/message.h"
 
+#include <algorithm>
 #include <array>
 
 #include "absl/strings/str_cat.h"
@@ -81,6 +82,38 @@ HttpBody HttpBody::Slice(ByteRange range) const {
   HttpBody slice = *this;
   slice.range_ = {range_.offset + range.offset, range.size};
   return slice;
+}
+
+HttpBody HttpBody::Concatenate(const std::vector<HttpBody>& bodies) {
+  if (bodies.size() == 1) return bodies.front();
+  const auto parts = std::make_shared<PartList>();
+  HttpBody result;
+  for (const HttpBody& body : bodies) {
+    for (uint64_t offset = 0; offset < body.size(); offset += parts->back().second.size()) {
+      HttpBody part = body.GetContiguousPart(offset);
+      result.range_.size += part.size();
+      parts->emplace_back(result.range_.size, std::move(part));
+    }
+  }
+  result.parts_ = parts.get();
+  result.owner_ = parts;
+  return result;
+}
+
+HttpBody HttpBody::Select(const RangeList& ranges) const {
+  std::vector<HttpBody> slices;
+  for (const ByteRange& range : ranges) slices.push_back(Slice(range));
+  return Concatenate(slices);
+}
+
+HttpBody HttpBody::GetContiguousPart(uint64_t offset) const {
+  if (offset == size()) return {};
+  if (parts_ == nullptr) return Slice({offset, size() - offset});
+  const uint64_t position = range_.offset + offset;
+  const auto& [end_position, part] =
+      *std::ranges::upper_bound(*parts_, position, {}, &PartList::value_type::first);
+  const uint64_t remaining_size = end_position - position;
+  return part.Slice({part.size() - remaining_size, std::min(remaining_size, size() - offset)});
 }
 
 HttpResponse MakeTextResponse(int status, std::string_view text) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "http/headers.h"
@@ -25,8 +26,8 @@ struct HttpRequest {
   std::optional<std::string_view> GetQueryParameter(std::string_view name) const;
 };
 
-// A response body: bytes in memory, or a part of an open file, which is sent with sendfile.
-// Immutable and cheap to copy.
+// A response body: bytes in memory, a part of an open file, which is sent with sendfile, or a
+// concatenation of those. Immutable and cheap to copy.
 class HttpBody {
  public:
   HttpBody() = default;
@@ -40,10 +41,18 @@ class HttpBody {
   static HttpBody FromDescriptor(int descriptor, ByteRange range,
                                  std::shared_ptr<const void> owner);
 
+  static HttpBody Concatenate(const std::vector<HttpBody>& bodies);
+
   // Returns a part of this body. `range` must lie inside it.
   HttpBody Slice(ByteRange range) const;
+  // Returns the concatenation of `ranges`, which must lie inside this body.
+  HttpBody Select(const RangeList& ranges) const;
+  // Returns the bytes from `offset` that are contiguous in memory or in one file.
+  HttpBody GetContiguousPart(uint64_t offset) const;
 
   uint64_t size() const { return range_.size; }
+
+  // The following are not for a concatenation.
   bool is_file() const { return descriptor_ >= 0; }
   int descriptor() const { return descriptor_; }
   uint64_t file_offset() const { return range_.offset; }
@@ -52,7 +61,11 @@ class HttpBody {
   std::string_view bytes() const { return {data_ + range_.offset, range_.size}; }
 
  private:
+  // By the offset of their ends. None is empty or a concatenation.
+  using PartList = std::vector<std::pair<uint64_t, HttpBody>>;
+
   std::shared_ptr<const void> owner_;
+  const PartList* parts_ = nullptr;  // Set for a concatenation.
   const char* data_ = "";
   int descriptor_ = -1;
   ByteRange range_;

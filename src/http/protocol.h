@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "format/object_ref.h"
+#include "format/object_part.h"
 #include "http/fetch_protocol.h"
 #include "http/message.h"
 
@@ -73,6 +73,19 @@ std::optional<ObjectUrlPath> ParseObjectUrlPath(std::string_view path);
 // Returns an object, or the requested range of it, marked as cacheable forever.
 HttpResponse MakeObjectResponse(const HttpHeaders& request_headers, const HttpBody& object);
 
+// "1" on a response that holds only the ranges that the query of MakePartUrlPath names.
+inline constexpr std::string_view kPartHeader = "Zenith-Part";
+
+// Returns the path of the object, with a query such as "?ranges=0-99,500-999" unless `part` is
+// whole. A server that ignores the query sends the whole object.
+std::string MakePartUrlPath(const ObjectPart& part);
+
+// Returns the ranges that the query of `request` names, or none if they are malformed.
+RangeList ParseRangeQuery(const HttpRequest& request);
+
+// `part` is the concatenation of the ranges that the request's query names.
+HttpResponse MakePartResponse(const HttpHeaders& request_headers, const HttpBody& part);
+
 // Returns a manifest, marked as cacheable for `lifetime`.
 HttpResponse MakeManifestResponse(HttpBody manifest, std::chrono::seconds lifetime);
 
@@ -96,5 +109,9 @@ inline constexpr size_t kMaxHintsPerRequest = 4096;
 // One line per object: its hash in hexadecimal, a space, and its size.
 std::string EncodePrefetchHints(std::span<const PrefetchHint> hints);
 absl::StatusOr<std::vector<PrefetchHint>> DecodePrefetchHints(std::string_view text);
+// The same, with a space and a list such as "0-99,500-999" after the size of a part that is not
+// whole. Proxies up to 0.4.0 answer such a line with status 400.
+std::string EncodePartHints(std::span<const ObjectPart> hints);
+absl::StatusOr<std::vector<ObjectPart>> DecodePartHints(std::string_view text);
 
 }  // namespace zenith

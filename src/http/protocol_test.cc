@@ -71,6 +71,23 @@ TEST(ProtocolTest, HintsRoundTripAndAreBounded) {
               HasError(StatusCode::kInvalidArgument, "hint 1"));
 }
 
+TEST(ProtocolTest, RangesRoundTripAndMustAscendWithinTheirObject) {
+  const std::vector<ObjectPart> hints = {{MakeObjectRef("whole")},
+                                         {MakeObjectRef("object"), {{0, 2}, {5, 1}}}};
+  EXPECT_EQ(*DecodePartHints(EncodePartHints(hints)), hints);
+  EXPECT_TRUE(MakePartUrlPath(hints[1]).ends_with("?ranges=0-1,5-5"));
+  EXPECT_EQ(ParseRangeQuery({.query = "ranges=0-1,5-5"}), hints[1].ranges);
+  std::string too_many = "0-0";
+  for (size_t offset = 1; offset <= kMaxRangesPerPart; ++offset)
+    too_many += fmt::format(",{0}-{0}", offset);
+  for (const std::string ranges :
+       {"", "1", "-1", "1-", "2-1", "0-2,2-3", "0-1,", "0-16777216", too_many.c_str()}) {
+    EXPECT_EQ(ParseRangeQuery({.query = "ranges=" + ranges}), RangeList()) << ranges;
+    EXPECT_FALSE(DecodePartHints(Hash().ToHex() + " 1000 " + ranges).ok()) << ranges;
+  }
+  EXPECT_FALSE(DecodePartHints(Hash().ToHex() + " 1000 0-1000").ok());
+}
+
 TEST(ProtocolTest, LongPollWaitIsBounded) {
   HttpRequest request;
   request.query = "after=7&wait=18446744073709551615";

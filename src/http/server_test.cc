@@ -127,6 +127,28 @@ TEST(HttpServerTest, SendsFilesPastStalledAndVanishedReaders) {
   EXPECT_THAT(SendRequest(*server, "GET /"), EndsWith(content.substr(0, 100)));
 }
 
+TEST(HttpServerTest, SendsEveryRangeOfAConcatenationOfFilesAndMemory) {
+  const TemporaryDirectory directory;
+  ASSERT_OK(WriteFileDurably(GetRealFileSystem(), directory.GetPath("file"), "-ab-e"));
+  ASSERT_OK_AND_ASSIGN(const std::shared_ptr<File> file,
+                       GetRealFileSystem().OpenFile(directory.GetPath("file"), OpenMode::kRead));
+  const HttpBody parts =
+      HttpBody::FromDescriptor(file->descriptor(), {0, 5}, file).Select({{1, 2}, {4, 1}});
+  const HttpBody body = HttpBody::Concatenate(
+      {parts.Slice({0, 2}), {}, HttpBody::FromString("cd"), parts.Slice({2, 1})});
+  const auto server =
+      StartTestServer([&](const HttpRequest& request, const HttpResponder& responder) {
+        responder.Send(MakeRangeResponse(request.headers, body));
+      });
+  for (size_t first = 0; first < 5; ++first) {
+    for (size_t last = first; last < 5; ++last) {
+      EXPECT_THAT(
+          SendRequest(*server, "GET /", fmt::format("Range: bytes={}-{}\r\n\r\n", first, last)),
+          EndsWith("\r\n\r\n" + std::string("abcde").substr(first, last - first + 1)));
+    }
+  }
+}
+
 TEST(HttpServerTest, LongPollEndsAtItsTimeoutOrWhenTheServerStops) {
   std::promise<HttpResponder> held_responder;
   const auto server = StartTestServer([&](const HttpRequest& request, HttpResponder responder) {

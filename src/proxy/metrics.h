@@ -26,8 +26,10 @@ struct ProxyMetrics {
       GetCounter("zenith_proxy_upstream_fetches_total", "Object requests sent to upstreams.");
   Counter& upstream_bytes =
       GetCounter("zenith_proxy_upstream_bytes_total", "Object bytes received from upstreams.");
-  Counter& early_ranges = GetCounter("zenith_proxy_early_ranges_total",
-                                     "Demanded ranges that arrived before their packs.");
+  Counter& part_fetches = GetCounter("zenith_proxy_part_fetches_total",
+                                     "Fetches that delivered only ranges of a pack.");
+  Counter& rejected_packs = GetCounter("zenith_proxy_rejected_packs_total",
+                                       "Packs whose cached ranges a worker has found corrupt.");
   Counter& sibling_fetches =
       GetCounter("zenith_proxy_sibling_fetches_total", "Object requests sent to sibling proxies.");
   Counter& sibling_bytes =

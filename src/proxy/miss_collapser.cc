@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "http/protocol.h"
-#include "proxy/early_range.h"
 #include "proxy/metrics.h"
 #include "proxy/siblings/sibling_fetch.h"
 #include "proxy/tuning.h"
@@ -16,27 +15,38 @@ namespace {
 
 using namespace proxy_tuning;
 
-Status VerifyResult(const Hash& hash, const FetchRoute& route, const std::string& source_url,
-                    const StatusOr<HttpClientResponse>& result) {
+// Returns what `result`, the response to a request for `part`, holds: that part or the whole
+// object.
+StatusOr<ObjectPart> VerifyResult(const ObjectPart& part, const FetchRoute& route,
+                                  const std::string& source_url,
+                                  const StatusOr<HttpClientResponse>& result) {
   ProxyMetrics& metrics = ProxyMetrics::Get();
-  const std::string url = source_url + MakeObjectUrlPath(hash);
-  ZENITH_RETURN_IF_ERROR(CheckUpstreamResult(url, result));
+  const std::string url = source_url + MakeObjectUrlPath(part.object.hash);
+  const bool is_part =
+      result.ok() && !part.IsWhole() &&
+      (result->status == 206 || (result->status == 200 && result->headers.Contains(kPartHeader)));
+  if (!is_part) ZENITH_RETURN_IF_ERROR(CheckUpstreamResult(url, result));
+  const uint64_t size = result->body.size();
   (route.IsSibling() ? metrics.sibling_bytes : metrics.upstream_bytes)
-      .Increment(static_cast<double>(result->body.size()));
-  if (ComputeHash(result->body) != hash) {
+      .Increment(static_cast<double>(size));
+  if (is_part ? size != part.CountBytes() : ComputeHash(result->body) != part.object.hash) {
     metrics.verification_failures.Increment();
-    return DataLossError("{}: the {} bytes received do not match the hash", url,
-                         result->body.size());
+    return DataLossError("{}: the {} bytes received do not match the {}", url, size,
+                         is_part ? "requested ranges" : "hash");
   }
   metrics.fetch_seconds.Observe(ToSeconds(result->total_time));
-  return OkStatus();
+  if (is_part) metrics.part_fetches.Increment();
+  return is_part ? part : ObjectPart{{part.object.hash, size}};
 }
 
 // Returns the route to try before `error` is reported, if there is one.
-std::optional<FetchRoute> GetFallbackRoute(const FetchRoute& route, const Status& error) {
+std::optional<FetchRoute> GetFallbackRoute(const MissRequest& request, const Status& error) {
+  const FetchRoute& route = request.route;
   if (route.upstream_url.empty()) return std::nullopt;
   if (route.IsSibling() || route.is_balanced) return FetchRoute{route.upstream_url};
-  if (!absl::IsDataLoss(error) || route.cache_bypass == CacheBypass::kUniqueUrl)
+  // Only a whole object is fetched past caches, since only that can be verified.
+  if (!absl::IsDataLoss(error) || !request.part.IsWhole() ||
+      route.cache_bypass == CacheBypass::kUniqueUrl)
     return std::nullopt;
   return FetchRoute{route.upstream_url, "", EscalateCacheBypass(route.cache_bypass)};
 }
@@ -48,7 +58,7 @@ uint64_t GetWorkerFlowId(const HttpRequest& request) {
          ParseFetchHeader(request.headers).worker_id;
 }
 
-MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client, SiblingSet* siblings,
+MissCollapser::MissCollapser(PartCache* cache, HttpClient* client, SiblingSet* siblings,
                              SharedObjectLog* shared_objects, const ManifestCache* manifests)
     : cache_(*cache),
       client_(*client),
@@ -60,38 +70,10 @@ MissCollapser::MissCollapser(ProxyCache* cache, HttpClient* client, SiblingSet* 
       // The links' windows already bound the number of queued verifications.
       verification_pool_("proxy-verify", std::max(4, GetCoreCount()), SIZE_MAX) {}
 
-void MissCollapser::Fetch(MissRequest request, MissWaiter waiter) {
-  client_.Post([this, request = std::move(request), waiter = std::move(waiter)]() mutable {
-    AddWaiter(request, std::move(waiter));
-  });
-}
-
-void MissCollapser::Prefetch(const std::string& upstream_url, std::span<const ObjectRef> objects,
-                             FetchPriority priority, std::optional<uint64_t> flow_id) {
-  std::vector<ObjectRef> absent_objects(objects.begin(), objects.end());
-  // Filter on the caller's thread, since in a storm all of `objects` are usually cached.
-  std::erase_if(absent_objects,
-                [&](const ObjectRef& object) { return cache_.Contains(object.hash); });
-  if (absent_objects.empty()) return;
-  if (posted_hint_count_ > kMaxPostedHints) {
-    return ProxyMetrics::Get().dropped_hints.Increment(static_cast<double>(absent_objects.size()));
-  }
-  posted_hint_count_ += absent_objects.size();
-  client_.Post([this, upstream_url, objects = std::move(absent_objects), priority,
-                flow_id = flow_id.value_or(++prefetch_call_count_)] {
-    posted_hint_count_ -= objects.size();
-    if (priority == FetchPriority::kBackground &&
-        GetLink({upstream_url})->scheduler.queued_count() >= kMaxQueueSizeForBackground) {
-      return;
-    }
-    for (const ObjectRef& object : objects) AddHint({object, {upstream_url}, priority, flow_id});
-  });
-}
-
 void MissCollapser::AddWaiter(const MissRequest& request, MissWaiter waiter) {
-  const auto [found, is_new] = pending_objects_.try_emplace(request.object.hash);
+  const auto [found, is_new] = pending_objects_.try_emplace(MakeKey(request.part));
   PendingObject& object = found->second;
-  if (is_new && cache_.Contains(request.object.hash)) StartLoading(request.object.hash, object);
+  if (is_new && cache_.Contains(request.part)) StartLoading(request.part, object);
   const auto report_progress = waiter.report_progress;
   const Attempt& attempt =
       JoinAttempt(object, PlanFirstAttempt(object, request), {std::move(waiter)});
@@ -99,16 +81,34 @@ void MissCollapser::AddWaiter(const MissRequest& request, MissWaiter waiter) {
 }
 
 void MissCollapser::AddHint(const MissRequest& request) {
-  const Hash& hash = request.object.hash;
-  if (const auto found = pending_objects_.find(hash); found != pending_objects_.end()) {
+  const PartKey key = MakeKey(request.part);
+  if (const auto found = pending_objects_.find(key); found != pending_objects_.end()) {
     for (Attempt& attempt : found->second.attempts) attempt.Promote(request);
     StartDeferredAttempts(found->second);
   } else if (pending_objects_.size() >= kMaxPendingObjects) {
     ProxyMetrics::Get().dropped_hints.Increment();
-  } else if (request.priority != FetchPriority::kDemand && !cache_.Contains(hash)) {
-    PendingObject& object = pending_objects_[hash];
+  } else if (!cache_.Contains(request.part)) {
+    PendingObject& object = pending_objects_[key];
     JoinAttempt(object, PlanFirstAttempt(object, request)).is_hinted = true;
   }
+}
+
+std::vector<ObjectPart> MissCollapser::ListPendingParts(const ObjectRef& object) const {
+  std::vector<ObjectPart> parts;
+  for (auto item = pending_objects_.lower_bound({object.hash, {}});
+       item != pending_objects_.end() && item->first.first == object.hash; ++item) {
+    parts.push_back({object, item->first.second});
+  }
+  return parts;
+}
+
+bool MissCollapser::IsUnderway(const Hash& object) const {
+  const auto found = pending_objects_.find({object, {}});
+  return found != pending_objects_.end() &&
+         (found->second.is_loading ||
+          std::ranges::any_of(found->second.attempts, [](const Attempt& attempt) {
+            return !attempt.route().IsLookup() && attempt.fetch && attempt.fetch->HasStarted();
+          }));
 }
 
 MissRequest MissCollapser::PlanFirstAttempt(const PendingObject& object,
@@ -119,7 +119,7 @@ MissRequest MissCollapser::PlanFirstAttempt(const PendingObject& object,
     return !other.route().IsSibling() && other.route().upstream_url == route.upstream_url;
   });
   if (!has_reached_upstream) {
-    route = siblings_.PlanRoute(request.object.hash, route.upstream_url, request.may_forward);
+    route = siblings_.PlanRoute(request.part.object.hash, route.upstream_url, request.may_forward);
   }
   if (!route.IsSibling()) route = PlanUpstreamRoute(object, request);
   return request;
@@ -129,7 +129,7 @@ FetchRoute MissCollapser::PlanUpstreamRoute(const PendingObject& object,
                                             const MissRequest& request) const {
   FetchRoute route{request.route.upstream_url};
   route.is_balanced = request.priority != FetchPriority::kDemand &&
-                      request.object.size > kMaxSmallTransferBytes &&
+                      request.part.CountBytes() > kMaxSmallTransferBytes &&
                       std::ranges::count(object.attempts, route, &Attempt::route) == 0 &&
                       balancer_.HasAlternatives(route.upstream_url);
   return route;
@@ -159,13 +159,7 @@ MissCollapser::Attempt& MissCollapser::JoinAttempt(PendingObject& object,
   auto attempt = std::ranges::find(object.attempts, request.route, &Attempt::route);
   if (attempt == object.attempts.end()) attempt = object.attempts.insert(attempt, {request});
   attempt->Promote(request);
-  for (MissWaiter& waiter : waiters) {
-    const bool is_underway = std::ranges::any_of(object.attempts, [](const Attempt& other) {
-      return !other.route().IsLookup() && other.fetch && other.fetch->HasStarted();
-    });
-    if (!object.is_loading && !is_underway) StartRangeFetch(*attempt, waiter);
-    attempt->waiters.push_back(std::move(waiter));
-  }
+  std::ranges::move(waiters, std::back_inserter(attempt->waiters));
   StartDeferredAttempts(object);
   check_timer_.RunAfter(kProgressReportInterval);
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
@@ -195,37 +189,12 @@ void MissCollapser::StartDeferredAttempts(PendingObject& object) {
 
 std::unique_ptr<ObjectFetch> MissCollapser::StartFetch(const MissRequest& request) {
   const FetchRoute& route = request.route;
-  auto callback = std::bind_front(&MissCollapser::VerifyAndStore, this, request.object.hash, route,
+  auto callback = std::bind_front(&MissCollapser::VerifyAndStore, this, request.part, route,
                                   cache_.inventory_count());
   if (route.IsSibling()) {
     return std::make_unique<SiblingFetch>(GetLink(route), siblings_, request, std::move(callback));
   }
   return std::make_unique<UpstreamFetch>(GetLink(route), balancer_, request, std::move(callback));
-}
-
-void MissCollapser::StartRangeFetch(Attempt& attempt, const MissWaiter& waiter) {
-  if (!waiter.range || attempt.range_fetch || attempt.route().IsSibling()) return;
-  const std::shared_ptr<UpstreamLink> link = GetLink(attempt.route());
-  const uint64_t early_bytes = attempt.early_bytes + waiter.range->size;
-  if (!ShouldFetchRangeEarly(*link, attempt.request, early_bytes)) return;
-  attempt.early_bytes = early_bytes;
-  attempt.range_fetch = FetchRangeEarly(
-      link, balancer_, attempt.request, *waiter.range,
-      std::bind_front(&MissCollapser::DeliverRange, std::ref(attempt), *waiter.range));
-}
-
-void MissCollapser::DeliverRange(Attempt& attempt, ByteRange range,
-                                 std::optional<std::string> bytes) {
-  attempt.range_fetch.reset();
-  if (!bytes) return;
-  // The result names no upstream, since a range does not show that one delivers packs.
-  const StatusOr<MissResult> result = MissResult{
-      .body = HttpBody::FromString(*std::move(bytes)), .has_crossed_wan = true, .is_range = true};
-  attempt.is_hinted = true;
-  std::erase_if(attempt.waiters, [&](const MissWaiter& waiter) {
-    if (waiter.range == range) waiter.on_result(result);
-    return waiter.range == range;
-  });
 }
 
 MissCollapser::Attempt* MissCollapser::FindBlockingAttempt(PendingObject& object,
@@ -284,14 +253,14 @@ std::shared_ptr<UpstreamLink> MissCollapser::GetLink(const FetchRoute& route) {
   return links_[key] = std::make_shared<UpstreamLink>(client_);
 }
 
-void MissCollapser::StartLoading(const Hash& hash, PendingObject& object) {
+void MissCollapser::StartLoading(const ObjectPart& part, PendingObject& object) {
   if (IsLoadingStalled()) return;
-  object.is_loading = load_pool_.TrySubmit([this, hash] {
-    client_.Post([this, hash, body = cache_.Load(hash)] {
+  object.is_loading = load_pool_.TrySubmit([this, part] {
+    client_.Post([this, key = MakeKey(part), body = cache_.Load(part)] {
       --load_count_;
       load_progress_time_ = GetMonotonicTime();
-      if (body) return DeliverObject(hash, {*body});
-      const auto found = pending_objects_.find(hash);
+      if (body) return DeliverPart(key, {*body});
+      const auto found = pending_objects_.find(key);
       if (found == pending_objects_.end()) return;
       found->second.is_loading = false;
       StartDeferredAttempts(found->second);
@@ -306,26 +275,47 @@ bool MissCollapser::IsLoadingStalled() const {
 
 // The attempt keeps its part of the window until the object is stored, so a slow disk slows the
 // fetches down.
-void MissCollapser::VerifyAndStore(const Hash& hash, const FetchRoute& route,
+void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& route,
                                    uint64_t inventory_count, const std::string& source_url,
                                    StatusOr<HttpClientResponse> result) {
-  verification_pool_.Submit([this, hash, route, inventory_count, source_url,
+  verification_pool_.Submit([this, part, route, inventory_count, source_url,
                              result = std::move(result)]() mutable {
-    if (const Status error = VerifyResult(hash, route, source_url, result); !error.ok()) {
-      client_.Post([this, hash, route, error] { FailAttempt(hash, route, error); });
+    const PartKey key = MakeKey(part);
+    const StatusOr<ObjectPart> received = VerifyResult(part, route, source_url, result);
+    if (!received.ok()) {
+      client_.Post(
+          [this, key, route, error = received.status()] { FailAttempt(key, route, error); });
       return;
     }
     const MissResult stored{
-        .body = cache_.Store(hash, std::move(result->body), inventory_count),
+        .body = cache_.Store(*received, std::move(result->body), inventory_count),
         .has_crossed_wan = !route.IsSibling() || result->headers.Get(kCacheHeader) == kCacheMiss,
         .upstream_url = route.IsSibling() ? "" : source_url};
-    shared_objects_.RecordStore({hash, stored.body.size()});
-    client_.Post([this, hash, stored] { DeliverObject(hash, stored); });
+    shared_objects_.RecordStore(*received);
+    client_.Post([this, key, stored, is_whole = received->IsWhole()] {
+      is_whole ? DeliverObject(key.first, stored) : DeliverPart(key, stored);
+    });
   });
 }
 
 void MissCollapser::DeliverObject(const Hash& hash, const MissResult& result) {
-  const auto node = pending_objects_.extract(hash);
+  for (const auto& [object, ranges] : ListPendingParts({hash})) {
+    MissResult part_result = result;
+    if (!ranges.empty() && ranges.back().GetEndOffset() > result.body.size()) {
+      const auto node = pending_objects_.extract({hash, ranges});
+      const Status error = InvalidArgumentError("object {} has {} bytes", hash, result.body.size());
+      for (const Attempt& attempt : node.mapped().attempts) {
+        for (const MissWaiter& waiter : attempt.waiters) waiter.on_result(error);
+      }
+      continue;
+    }
+    if (!ranges.empty()) part_result.body = result.body.Select(ranges);
+    DeliverPart({hash, ranges}, part_result);
+  }
+}
+
+void MissCollapser::DeliverPart(const PartKey& key, const MissResult& result) {
+  const auto node = pending_objects_.extract(key);
   if (!node) return;
   ProxyMetrics::Get().pending_objects.Set(static_cast<double>(pending_objects_.size()));
   const StatusOr<MissResult> shared_result = result;
@@ -341,8 +331,8 @@ void MissCollapser::DeliverObject(const Hash& hash, const MissResult& result) {
   }
 }
 
-void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const Status& error) {
-  const auto found = pending_objects_.find(hash);
+void MissCollapser::FailAttempt(const PartKey& key, const FetchRoute& route, const Status& error) {
+  const auto found = pending_objects_.find(key);
   if (found == pending_objects_.end()) return;
   PendingObject& object = found->second;
   const auto attempt = std::ranges::find(object.attempts, route, &Attempt::route);
@@ -356,10 +346,9 @@ void MissCollapser::FailAttempt(const Hash& hash, const FetchRoute& route, const
                                                                 ? kNotFoundBalancingBackoff
                                                                 : kBalancingBackoff);
   }
-  attempt->range_fetch.reset();  // Its callback refers to `attempt`.
   Attempt failed = std::move(*attempt);
   object.attempts.erase(attempt);
-  if (const std::optional<FetchRoute> fallback_route = GetFallbackRoute(route, error)) {
+  if (const std::optional<FetchRoute> fallback_route = GetFallbackRoute(failed.request, error)) {
     failed.request.route =
         route.IsSibling() ? PlanUpstreamRoute(object, failed.request) : *fallback_route;
     JoinAttempt(object, failed.request, std::move(failed.waiters)).is_hinted |= failed.is_hinted;

@@ -8,12 +8,11 @@ ObjectFetch::~ObjectFetch() {
 }
 
 void ObjectFetch::Enqueue() {
-  link_->scheduler.Add(*this, request_.priority, request_.flow_id, request_.GetExpectedBytes());
+  link_->scheduler.Add(*this, request_.priority, request_.flow_id, request_.part.CountBytes());
 }
 
 void ObjectFetch::SendRequest(HttpClientRequest request) {
   request.max_response_bytes = kMaxObjectBytes;
-  request.range = request_.range;
   request.connection_group = static_cast<int>(GetObjectClass());
   HttpClient::Callback handler = MakeResultHandler();
   call_ = link_->client.Start(std::move(request), std::move(handler));
@@ -23,10 +22,11 @@ void ObjectFetch::Fail(const Status& error) {
   link_->client.Post(std::bind_front(MakeResultHandler(), error));
 }
 
-// A range counts as its pack, whose connections deliver it in one round trip.
 ObjectClass ObjectFetch::GetObjectClass() const {
-  return request_.object.size > kMaxSmallTransferBytes ? ObjectClass::kPack
-                                                       : ObjectClass::kMetadata;
+  // The connections for metadata deliver only this much of a part in one round trip.
+  const uint64_t max_bytes =
+      request_.part.IsWhole() ? kMaxSmallTransferBytes : kMetadataPaddingBytes;
+  return request_.part.CountBytes() > max_bytes ? ObjectClass::kPack : ObjectClass::kMetadata;
 }
 
 HttpClient::Callback ObjectFetch::MakeResultHandler() {

@@ -6,27 +6,26 @@
 #include <string>
 
 #include "fetch/link_scheduler.h"
-#include "format/object_ref.h"
+#include "format/object_part.h"
 #include "proxy/fetch_route.h"
 #include "proxy/fetch_window.h"
 
 namespace zenith {
 
 struct MissRequest {
-  ObjectRef object;  // A wrong size only costs time.
+  ObjectPart part;  // A wrong size of its object only costs time.
   FetchRoute route;
   FetchPriority priority = FetchPriority::kDemand;
   uint64_t flow_id = 0;  // The flows of one priority take turns on the link.
   // False for a request that a sibling has forwarded, so that proxies never wait in a cycle.
   bool may_forward = true;
-  std::optional<ByteRange> range;  // Set only by FetchRangeEarly.
-
-  uint64_t GetExpectedBytes() const { return range ? range->size : object.size; }
 };
 
 // Each class has its own connections. A burst of catalogs would otherwise occupy those whose
 // congestion windows fit a pack. The values are HttpClientRequest::connection_group.
 enum class ObjectClass { kPack, kMetadata };
+
+inline constexpr uint64_t kMetadataPaddingBytes = 64 * kKiB;
 
 // The number of connections that the proxy keeps open to each distant upstream.
 constexpr int GetWarmConnectionCount(ObjectClass object_class) {
@@ -42,6 +41,8 @@ struct UpstreamLink {
   HttpClient& client;
   // As the first object response states it, until a request for a range gets the whole object.
   std::optional<bool> accepts_ranges;
+  // Until then, the upstream is taken to ignore the query of MakePartUrlPath.
+  MonotonicTime range_list_retry_time;
   LinkScheduler scheduler;
   std::array<FetchWindow, 2> windows{FetchWindow(GetWarmConnectionCount(ObjectClass::kPack)),
                                      FetchWindow(GetWarmConnectionCount(ObjectClass::kMetadata))};

@@ -12,7 +12,7 @@ MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
                             const HttpRequest& request) {
   constexpr uint64_t kTypicalMetadataBytes = 32 * kKiB;
   const FetchHeader fetch = ParseFetchHeader(request.headers);
-  MissRequest miss{.object = {hash, fetch.object_bytes},
+  MissRequest miss{.part = {{hash, fetch.object_bytes}},
                    .route = {std::move(upstream_url)},
                    .flow_id = GetWorkerFlowId(request),
                    .may_forward = !request.headers.Contains(kSiblingHeader)};
@@ -21,9 +21,10 @@ MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
     miss.priority = request.headers.Contains(kBackgroundHeader) ? FetchPriority::kBackground
                                                                 : FetchPriority::kSpeculative;
   }
-  if (miss.object.size == 0) {  // Workers request ranges of packs, and all other objects whole.
-    miss.object.size = request.headers.Contains("Range") ? FetchWindow::kTypicalObjectBytes
-                                                         : kTypicalMetadataBytes;
+  if (miss.part.object.size ==
+      0) {  // Workers request ranges of packs, and all other objects whole.
+    miss.part.object.size = request.headers.Contains("Range") ? FetchWindow::kTypicalObjectBytes
+                                                              : kTypicalMetadataBytes;
   }
   if (request.headers.GetCacheDirective("no-cache")) {
     miss.route.cache_bypass =
@@ -32,13 +33,25 @@ MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
   return miss;
 }
 
-// No cache may keep `body`, which is not verified.
-HttpResponse MakeEarlyRangeResponse(const HttpHeaders& request_headers, const HttpBody& body) {
-  const uint64_t pack_size = ParseFetchHeader(request_headers).object_bytes;
-  const ByteRange range = *ParseRangeHeader(*request_headers.Get("Range"), pack_size);
+// Returns the ranges with which `request` may be answered although they are not verified: those of
+// a sibling, or of a worker without a cache in between. That verifies each block, and asks again
+// with "no-cache" if one is corrupt. Returns none for any other request.
+RangeList GetUnverifiedRanges(const HttpRequest& request) {
+  if (request.headers.Contains(kSiblingHeader)) return ParseRangeQuery(request);
+  const FetchHeader fetch = ParseFetchHeader(request.headers);
+  const std::optional<ByteRange> range =
+      ParseRangeHeader(request.headers.Get("Range").value_or(""), fetch.object_bytes);
+  return fetch.needs_progress_reports && range && range->size > 0 ? RangeList{*range} : RangeList();
+}
+
+HttpResponse MakeBodyResponse(const ObjectPart& part, const HttpHeaders& request_headers,
+                              const HttpBody& body) {
+  if (part.IsWhole()) return MakeObjectResponse(request_headers, body);
+  if (request_headers.Contains(kSiblingHeader)) return MakePartResponse(request_headers, body);
+  const ByteRange& range = part.ranges.front();
   HttpResponse response{206, {}, body};
   response.headers.Add("Content-Range", fmt::format("bytes {}-{}/{}", range.offset,
-                                                    range.offset + range.size - 1, pack_size));
+                                                    range.GetEndOffset() - 1, part.object.size));
   response.headers.Add("Cache-Control", "no-store");
   return response;
 }
@@ -55,64 +68,74 @@ bool ReportProgress(const HttpResponder& responder, uint64_t bytes_per_second) {
 void ObjectServer::ServeObject(std::string upstream_url, const Hash& hash,
                                const HttpRequest& request, const HttpResponder& responder) {
   MissRequest miss = MakeMissRequest(std::move(upstream_url), hash, request);
-  shared_objects_.RecordUse(miss.object, miss.flow_id);
+  ObjectPart& part = miss.part;
+  shared_objects_.RecordUse(part.object, miss.flow_id);
   if (miss.route.cache_bypass == CacheBypass::kNone) {
     const ByteRange range =
         ParseRangeHeader(request.headers.Get("Range").value_or(""), kMaxObjectBytes)
             .value_or(ByteRange{0, kMaxObjectBytes});
-    if (const std::optional<HttpBody> object = cache_.Find(hash, range)) {
-      return responder.Send(MakeResponse(hash, request.headers, {*object}));
+    std::optional<HttpBody> body;
+    if (miss.may_forward) body = cache_.FindObject(hash, range);
+    if (!body) {
+      part.ranges = GetUnverifiedRanges(request);
+      body = cache_.Find(part);
     }
+    if (body) return responder.Send(MakeResponse(part, request.headers, {*body}));
+  } else if (cache_.DropRanges(hash)) {
+    metrics_.rejected_packs.Increment();
   }
   MissWaiter waiter;
-  waiter.on_result = [this, hash, headers = request.headers,
+  waiter.on_result = [this, part, headers = request.headers,
                       responder](const StatusOr<MissResult>& result) {
-    if (result.ok()) return responder.Send(MakeResponse(hash, headers, *result));
+    if (result.ok()) return responder.Send(MakeResponse(part, headers, *result));
     metrics_.errors.Increment();
     responder.Send(MakeUpstreamErrorResponse(result.status()));
   };
-  if (const FetchHeader fetch = ParseFetchHeader(request.headers); fetch.needs_progress_reports) {
+  if (ParseFetchHeader(request.headers).needs_progress_reports) {
     waiter.report_progress = std::bind_front(&ReportProgress, responder);
-    if (miss.priority == FetchPriority::kDemand && miss.route.cache_bypass == CacheBypass::kNone) {
-      waiter.range =
-          ParseRangeHeader(request.headers.Get("Range").value_or(""), fetch.object_bytes);
-      if (waiter.range && waiter.range->size == 0) waiter.range.reset();
-    }
   }
-  misses_.Fetch(std::move(miss), std::move(waiter));
+  // A sibling has already decided how much of the pack to fetch.
+  if (part.IsWhole() || !miss.may_forward)
+    return fetcher_.Fetch(std::move(miss), std::move(waiter));
+  fetcher_.FetchWorkerRange(std::move(miss), std::move(waiter));
 }
 
-void ObjectServer::ServeCachedObject(const Hash& hash, const HttpResponder& responder) {
-  const auto respond = [responder](const std::optional<HttpBody>& object) {
-    responder.Send(object ? MakeObjectResponse({}, *object)
-                          : MakeTextResponse(404, "the object is not cached"));
+void ObjectServer::ServeCachedObject(const Hash& hash, const HttpRequest& request,
+                                     const HttpResponder& responder) {
+  const ObjectPart part{{hash}, ParseRangeQuery(request)};
+  const auto respond = [responder, is_whole = part.IsWhole()](const std::optional<HttpBody>& body) {
+    if (!body) return responder.Send(MakeTextResponse(404, "the object is not cached"));
+    responder.Send(is_whole ? MakeObjectResponse({}, *body) : MakePartResponse({}, *body));
   };
-  const std::optional<HttpBody> object = cache_.Find(hash);
-  if (object || !cache_.Contains(hash)) return respond(object);
+  const std::optional<HttpBody> body = cache_.Find(part);
+  if (body || !cache_.Contains(part)) return respond(body);
   // If the queue is full, the server answers with status 503.
-  lookup_pool_.TrySubmit([this, hash, respond] { respond(cache_.Load(hash)); });
+  lookup_pool_.TrySubmit([this, part, respond] { respond(cache_.Load(part)); });
 }
 
 HttpResponse ObjectServer::AcceptHints(const std::string& upstream_url,
                                        const HttpRequest& request) {
-  const StatusOr<std::vector<PrefetchHint>> hints = DecodePrefetchHints(request.body);
+  StatusOr<std::vector<ObjectPart>> hints = DecodePartHints(request.body);
   if (!hints.ok()) return MakeErrorResponse(hints.status());
   const uint64_t worker_id = GetWorkerFlowId(request);
-  for (const PrefetchHint& hint : *hints) shared_objects_.RecordUse(hint, worker_id);
+  for (ObjectPart& hint : *hints) {
+    hint.object.size = std::min(hint.object.size, kMaxObjectBytes);
+    shared_objects_.RecordUse(hint.object, worker_id);
+  }
   if (request.headers.Contains(kPromoteHeader)) {
-    misses_.Prefetch(upstream_url, *hints, FetchPriority::kDemand, worker_id);
+    fetcher_.Promote(*std::move(hints), worker_id);
   } else {
-    misses_.Prefetch(upstream_url, *hints,
-                     request.headers.Contains(kBackgroundHeader) ? FetchPriority::kBackground
-                                                                 : FetchPriority::kSpeculative);
+    fetcher_.Prefetch(upstream_url, *std::move(hints),
+                      request.headers.Contains(kBackgroundHeader) ? FetchPriority::kBackground
+                                                                  : FetchPriority::kSpeculative);
   }
   return MakeTextResponse(202, "accepted");
 }
 
-HttpResponse ObjectServer::MakeResponse(const Hash& hash, const HttpHeaders& request_headers,
+HttpResponse ObjectServer::MakeResponse(const ObjectPart& part, const HttpHeaders& request_headers,
                                         const MissResult& result) {
-  HttpResponse response = result.is_range ? MakeEarlyRangeResponse(request_headers, result.body)
-                                          : MakeObjectResponse(request_headers, result.body);
+  const Hash& hash = part.object.hash;
+  HttpResponse response = MakeBodyResponse(part, request_headers, result.body);
   const uint64_t size = response.body.size();
   const bool is_hot = has_siblings_ && hot_objects_.RecordRequest(hash, size, GetMonotonicTime());
   if (is_hot && size >= kMinSpreadBytes && request_headers.Contains(kMaySpreadHeader)) {

@@ -23,7 +23,6 @@
 namespace zenith {
 namespace {
 
-constexpr uint64_t kMetadataPaddingBytes = 64 * kKiB;
 constexpr int kMaxStatusRequests = 64;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
@@ -40,10 +39,11 @@ class SiteProxy final : public Proxy {
         reporter_(options, *client_),
         purge_record_(options.cache_directory),
         siblings_(options.siblings, purge_record_),
-        shared_objects_(cache_, options.siblings.empty() ? 0 : options.cache_bytes / 2),
-        objects_(options, cache_, misses_, shared_objects_),
+        shared_objects_(parts_, options.siblings.empty() ? 0 : options.cache_bytes / 2),
+        fetcher_(options, parts_, misses_, *object_client_),
+        objects_(options, parts_, fetcher_, shared_objects_),
         repositories_(options.cache_directory + "/repositories"),
-        traces_(options, cache_, misses_, std::move(trace_client),
+        traces_(options, parts_, fetcher_, shared_objects_, std::move(trace_client),
                 std::bind_front(&SiteReporter::RecordTrace, &reporter_)),
         purges_(options, &manifests_, &cache_, &purge_record_, client_.get()) {
     const bool warms_up = options.warms_up_connections;
@@ -109,8 +109,8 @@ class SiteProxy final : public Proxy {
   void HandleRevision(const std::string& upstream_url, const Manifest& manifest) {
     traces_.RecordManifest(upstream_url, manifest);
     reporter_.RecordManifest(upstream_url, manifest);
-    misses_.Prefetch(upstream_url, {{manifest.key_list, manifest.root}},
-                     FetchPriority::kSpeculative);
+    fetcher_.Prefetch(upstream_url, {{manifest.key_list}, {manifest.root}},
+                      FetchPriority::kSpeculative);
     repositories_.Save([this] { return manifests_.ListFollowedUrls(); });
   }
 
@@ -131,7 +131,7 @@ class SiteProxy final : public Proxy {
       }
     }
     if (request.origin.empty() && object && object->prefix == kSiblingUrlPath) {
-      return objects_.ServeCachedObject(object->hash, responder);
+      return objects_.ServeCachedObject(object->hash, request, responder);
     }
     if (request.origin.empty()) return responder.Send(HandleDirectRequest(request));
     const std::string_view path = request.path;
@@ -258,6 +258,7 @@ class SiteProxy final : public Proxy {
   PeerTracker peer_tracker_;
   std::atomic<int> status_request_count_{0};
   ProxyCache cache_;
+  PartCache parts_{cache_};
   const std::unique_ptr<HttpClient> client_;
   // Separate, so that no long poll occupies a connection that has left slow start.
   const std::unique_ptr<HttpClient> object_client_;
@@ -266,9 +267,10 @@ class SiteProxy final : public Proxy {
   SiblingSet siblings_;
   SharedObjectLog shared_objects_;
   ManifestCache manifests_{client_.get(), std::bind_front(&SiteProxy::HandleRevision, this)};
-  MissCollapser misses_{&cache_, object_client_.get(), &siblings_, &shared_objects_, &manifests_};
+  MissCollapser misses_{&parts_, object_client_.get(), &siblings_, &shared_objects_, &manifests_};
+  PartFetcher fetcher_;
   ObjectServer objects_;
-  SiblingFollower sibling_follower_{siblings_, shared_objects_, cache_, misses_, *client_};
+  SiblingFollower sibling_follower_{siblings_, shared_objects_, parts_, fetcher_, *client_};
   RepositoryList repositories_;
   SiteTraces traces_;
   PurgeFollower purges_;
@@ -281,7 +283,8 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
                                                        .max_bytes = options.cache_bytes,
                                                        .max_entries = 14'000'000,
-                                                       .checks_residency = true}));
+                                                       .checks_residency = true,
+                                                       .is_intact = PartCache::IsEntryIntact}));
   const auto directory = std::make_shared<ReplicaDirectory>(options);
   const auto check_redirect = [directory](const Url& target) {
     if (directory->MayRedirectTo(target)) return OkStatus();

@@ -31,6 +31,10 @@ struct ProxyOptions {
   bool warms_up_connections = true;
   std::string site_name;  // If set, the proxy reports its site.
   Duration report_interval = std::chrono::seconds(10);
+  // Fetches no parts of packs, except ahead of the pack for a reader that waits. That saves WAN
+  // round trips for programs without traces, but takes up to ten times the WAN bytes, so it is for
+  // a site whose WAN has capacity to spare. journal/partial-packs.md has the measurements.
+  bool fetches_whole_packs = false;
   std::string ca_file;  // For HTTPS upstreams. Empty: the system's certificates.
 };
 

@@ -36,9 +36,19 @@ class ProxyCache {
   // Reads the object and verifies it again.
   std::optional<HttpBody> Load(const Hash& hash);
 
-  // `bytes` must be verified. Keeps nothing if `inventory_count`, read before their fetch began, is
-  // out of date. Waits for the disk only while that completes writes.
+  // `bytes` must pass PartCache::IsEntryIntact. Keeps nothing if `inventory_count`, read before
+  // their fetch began, is out of date. Waits for the disk only while that completes writes.
   HttpBody Store(const Hash& hash, std::string bytes, uint64_t inventory_count);
+
+  // Makes the next Store of `hash` replace the entry.
+  void Forget(const Hash& hash) {
+    disk_->Forget(hash);
+    memory_.Erase(hash);
+  }
+  // See DiskCache::VisitEntries.
+  void VisitEntries(const std::function<void(const Hash&, uint64_t)>& visit) const {
+    disk_->VisitEntries(visit);
+  }
 
   // Erases `packs`, and stores none of them until the next call. Waits for the disk.
   Status SetPurgedPacks(std::span<const Hash> packs);

@@ -22,6 +22,23 @@ inline constexpr std::chrono::seconds kComparisonInterval{10};
 inline constexpr uint64_t kMinEarlyRangePackBytes = 512 * kKiB;
 inline constexpr uint64_t kPackBytesPerEarlyByte = 4;
 inline constexpr std::chrono::milliseconds kMinEarlyRangeRoundTrip{25};
+// Parts of packs. journal/partial-packs.md has the measurements.
+
+// A pack is fetched whole, and so verified, if this much of it is needed and absent.
+inline constexpr uint64_t kMinWholePackPercent = 75;
+// The rest of a traced pack is fetched after this many misses of readers, and that of any pack
+// after this many misses of all priorities.
+inline constexpr int kMaxDemandMissesPerPack = 2;
+inline constexpr int kMaxMissesPerPack = 6;
+// Bounds the work of a lookup. The next miss of a pack with so many cached ranges fetches it whole.
+inline constexpr size_t kMaxCachedRangesPerPack = 512;
+// A server that sends only one range per request gets one request for ranges this close.
+inline constexpr uint64_t kMaxSingleRangeGapBytes = 128 * kKiB;
+// After this time, such a server is asked for several ranges again, in case it was upgraded.
+inline constexpr std::chrono::minutes kRangeListRetryInterval{10};
+
+// Balancing and queueing.
+
 // How long an upstream gets no fetches that name another one, after it has failed such a fetch, and
 // after it has only lacked the object.
 inline constexpr std::chrono::seconds kBalancingBackoff{30};
@@ -168,6 +185,8 @@ inline constexpr size_t kMaxDirectoriesPerReport = 65'536;
 // Successors are followed for this many generations, since a site may skip releases.
 inline constexpr int kMaxGenerationCount = 3;
 inline constexpr int kMaxSuccessorsPerRelease = 2;
+// A push includes guesses if the site lacks this much of what the predicted traces read.
+inline constexpr uint64_t kMinChangedPercentForGuesses = 60;
 // Enough packs to fill 10 Gbit/s at 200 ms.
 inline constexpr size_t kMaxPushFetchCount = 128;
 // A push ends after this many failed fetches, and is retried with exponential backoff.

@@ -42,13 +42,13 @@ double UpstreamFetch::GetRecentBytesPerSecond(Duration period, MonotonicTime now
 MonotonicTime UpstreamFetch::GetEarliestStartTime() const {
   return window_.GetEarliestStartTime(
       priority() == FetchPriority::kDemand ? MissPriority::kDemand : MissPriority::kHint,
-      queue_time_, request().object.size);
+      queue_time_, request().part.object.size);
 }
 
 void UpstreamFetch::Start() {
   is_running_ = true;
-  const auto& [object, route] = std::tie(request().object, request().route);
-  reservation_ = window_.RecordStart(request().GetExpectedBytes(), queue_time_, GetMonotonicTime());
+  const auto& [object, route] = std::tie(request().part.object, request().route);
+  reservation_ = window_.RecordStart(request().part.CountBytes(), queue_time_, GetMonotonicTime());
   SendRequestTo(route.is_balanced && priority() != FetchPriority::kDemand
                     ? balancer_.ChooseUpstream(route.upstream_url, object.hash)
                     : UpstreamBalancer::Choice{route.upstream_url});
@@ -57,11 +57,11 @@ void UpstreamFetch::Start() {
 // Without this, the last packs of a push would wait for an overloaded replica while others idle.
 void UpstreamFetch::Rebalance() {
   const double seconds = ToSeconds(GetMonotonicTime() - start_time_);
-  if (!request().route.is_balanced || request().range || !is_running_ || is_finished() ||
-      was_rebalanced_ || seconds < ToSeconds(proxy_tuning::kMinRebalancingAge)) {
+  if (!request().route.is_balanced || !is_running_ || is_finished() || was_rebalanced_ ||
+      seconds < ToSeconds(proxy_tuning::kMinRebalancingAge)) {
     return;
   }
-  const auto size = static_cast<double>(request().object.size);
+  const auto size = static_cast<double>(request().part.CountBytes());
   const auto received_bytes = static_cast<double>(GetLeadingCall()->GetProgress().body_bytes);
   const double remaining_seconds = (size - received_bytes) * seconds / (received_bytes + 1);
   const double max_seconds = std::min(seconds, remaining_seconds / proxy_tuning::kRebalancingGain);
@@ -80,11 +80,17 @@ void UpstreamFetch::SendRequestTo(UpstreamBalancer::Choice choice) {
   balancer_.RemoveOutstandingBytes(source_url(), outstanding_bytes_);
   SetSourceUrl(std::move(choice.url));
   extra_latency_ = choice.extra_latency;
-  outstanding_bytes_ = request().GetExpectedBytes();
+  outstanding_bytes_ = request().part.CountBytes();
   balancer_.AddOutstandingBytes(source_url(), outstanding_bytes_);
-  HttpClientRequest http_request{.url = source_url() + MakeObjectUrlPath(request().object.hash),
-                                 .stall_timeout = proxy_tuning::kUpstreamStallTimeout,
-                                 .reconnect_delay = kReconnectDelay};
+  // Any web server can send a single range.
+  const ObjectPart& part = request().part;
+  const bool is_single_range = part.ranges.size() == 1;
+  HttpClientRequest http_request{
+      .url = source_url() +
+             (is_single_range ? MakeObjectUrlPath(part.object.hash) : MakePartUrlPath(part)),
+      .stall_timeout = proxy_tuning::kUpstreamStallTimeout,
+      .reconnect_delay = kReconnectDelay};
+  if (is_single_range) http_request.range = part.ranges.front();
   ApplyCacheBypass(request().route.cache_bypass, http_request);
   SendRequest(std::move(http_request));
 }
@@ -97,13 +103,12 @@ void UpstreamFetch::SetSuspended(bool is_suspended) {
 }
 
 void UpstreamFetch::RecordResult(const StatusOr<HttpClientResponse>& result) {
-  if (result.ok() && result->status == 200 && !link().accepts_ranges) {
-    link().accepts_ranges = result->headers.Get("Accept-Ranges") == "bytes";
-  }
-  if (result.ok() && result->status == 200 && result->body.size() > kMaxSmallTransferBytes) {
+  if (!result.ok() || (result->status != 200 && result->status != 206)) return;
+  if (source_url() == request().route.upstream_url) RecordRangeSupport(*result);
+  if (result->body.size() > kMaxSmallTransferBytes) {
     balancer_.RecordDelivery(source_url(), result->body.size(), result->total_time);
   }
-  if (result.ok() && result->status == 200 && reservation_ && !was_rebalanced_) {
+  if (reservation_ && !was_rebalanced_) {
     // The window would take the longer path of another replica for a queue.
     const Duration delay = result->time_to_first_byte;
     window_.RecordDelivery(*reservation_, result->body.size(),
@@ -112,9 +117,21 @@ void UpstreamFetch::RecordResult(const StatusOr<HttpClientResponse>& result) {
         "fetched {} of {} bytes from {}: queued {:.3f} s, connect {:.3f} s, first byte {:.3f} s, "
         "total "
         "{:.3f} s",
-        request().object.hash, result->body.size(), source_url(),
+        request().part.object.hash, result->body.size(), source_url(),
         ToSeconds(reservation_->start_time - creation_time_), ToSeconds(result->connect_time),
         ToSeconds(result->time_to_first_byte), ToSeconds(result->total_time));
+  }
+}
+
+void UpstreamFetch::RecordRangeSupport(const HttpClientResponse& response) {
+  const size_t range_count = request().part.ranges.size();
+  if (range_count == 1) {
+    link().accepts_ranges = response.status == 206;
+  } else if (!link().accepts_ranges) {
+    link().accepts_ranges = response.headers.Get("Accept-Ranges") == "bytes";
+  }
+  if (range_count > 1 && !response.headers.Contains(kPartHeader)) {
+    link().range_list_retry_time = GetMonotonicTime() + proxy_tuning::kRangeListRetryInterval;
   }
 }
 

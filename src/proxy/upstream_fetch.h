@@ -24,6 +24,7 @@ class UpstreamFetch final : public ObjectFetch {
   void Start() override;
   void SetSuspended(bool is_suspended) override;
   void RecordResult(const StatusOr<HttpClientResponse>& result) override;
+  void RecordRangeSupport(const HttpClientResponse& response);
   void ReleaseWindow();
 
   UpstreamBalancer& balancer_;

@@ -12,10 +12,14 @@
 namespace zenith {
 namespace {
 
-void SendObject(const HttpHeaders& headers, const HttpBody& body, const HttpResponder& responder) {
+// Sends only `ranges` of `body` if it holds them all.
+void SendObject(const HttpHeaders& headers, const RangeList& ranges, const HttpBody& body,
+                const HttpResponder& responder) {
   static Counter& object_count = GetCounter("zenith_served_objects_total", "Objects served.");
   static Counter& byte_count = GetCounter("zenith_served_bytes_total", "Bytes of objects served.");
-  HttpResponse response = MakeObjectResponse(headers, body);
+  HttpResponse response = ranges.empty() || ranges.back().GetEndOffset() > body.size()
+                              ? MakeObjectResponse(headers, body)
+                              : MakePartResponse(headers, body.Select(ranges));
   object_count.Increment();
   byte_count.Increment(static_cast<double>(response.body.size()));
   responder.Send(std::move(response));
@@ -95,9 +99,9 @@ void RepositoryService::HandleRequest(const HttpRequest& request, const HttpResp
     const std::string nonce(request.GetQueryParameter(kNonceParameter).value_or(""));
     return RespondOrWait(request, {responder, request.path == kStatusUrlPath, nonce});
   }
-  const auto serve = [this, hash = object_path->hash, headers = request.headers, responder] {
-    ServeObject(hash, headers, responder);
-  };
+  const auto serve = [this, hash = object_path->hash, headers = request.headers,
+                      ranges = ParseRangeQuery(request),
+                      responder] { ServeObject(hash, headers, ranges, responder); };
   if (!object_pool_.TrySubmit(serve)) {
     responder.Send(MakeErrorResponse(UnavailableError("too many requests are queued")));
   }
@@ -217,7 +221,7 @@ StatusOr<HttpBody> RepositoryService::OpenVerifiedObject(const Hash& hash, bool 
 }
 
 void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers,
-                                    const HttpResponder& responder) {
+                                    const RangeList& ranges, const HttpResponder& responder) {
   const auto head = repository_.GetHead();
   const auto head_revision = head ? std::optional(head->manifest.revision) : std::nullopt;
   const auto after_revision = ParseUint64(headers.Get(kAfterRevisionHeader).value_or(""));
@@ -227,17 +231,17 @@ void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers
   }
   const StatusOr<HttpBody> body =
       OpenVerifiedObject(hash, headers.GetCacheDirective("no-cache").has_value());
-  if (body.ok()) return SendObject(headers, *body, responder);
+  if (body.ok()) return SendObject(headers, ranges, *body, responder);
   if (headers.Contains(kRepairHeader) || IsPurged(repository_, hash)) {
     return responder.Send(MakeObjectErrorResponse(repository_.objects(), hash, body.status()));
   }
   // The download may outlive this service, but not the repository.
-  const auto respond = [&objects = repository_.objects(), hash, headers, responder,
+  const auto respond = [&objects = repository_.objects(), hash, headers, ranges, responder,
                         error = body.status()](const StatusOr<HttpBody>& download) {
     // A sync or another repair may have stored the object meanwhile.
     const bool is_stored = !download.ok() && !objects.IsCorrupt(hash) && objects.Verify(hash).ok();
     const StatusOr<HttpBody> result = is_stored ? OpenObjectBody(objects, hash) : download;
-    if (result.ok()) return SendObject(headers, *result, responder);
+    if (result.ok()) return SendObject(headers, ranges, *result, responder);
     responder.Send(MakeObjectErrorResponse(objects, hash, error));
   };
   repairer_.StartDownload(hash, head_revision, respond);

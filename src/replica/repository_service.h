@@ -72,7 +72,8 @@ class RepositoryService {
   void RespondToWaiter(const Waiter& waiter) const;
   void RespondOrWait(const HttpRequest& request, const Waiter& waiter);
   StatusOr<HttpBody> OpenVerifiedObject(const Hash& hash, bool must_verify);
-  void ServeObject(const Hash& hash, const HttpHeaders& headers, const HttpResponder& responder);
+  void ServeObject(const Hash& hash, const HttpHeaders& headers, const RangeList& ranges,
+                   const HttpResponder& responder);
 
   Repository& repository_;
   ObjectRepairer& repairer_;

@@ -64,7 +64,7 @@ class SegmentedCache final : public DiskCache {
     if (!location) return std::nullopt;
     DetectModification(*location->segment);
     std::optional<std::string> bytes = location->segment->Read(location->offset, location->size);
-    const bool is_intact = bytes && ComputeHash(*bytes) == hash;
+    const bool is_intact = bytes && options_.is_intact(hash, *bytes);
     index_.RecordVerification(key, *location, is_intact);
     if (!is_intact) return std::nullopt;
     if (location->is_near_eviction) Put(hash, *bytes).IgnoreError();
@@ -95,6 +95,16 @@ class SegmentedCache final : public DiskCache {
   }
 
   bool Contains(const Hash& hash) const override { return index_.Contains(MakeKey(hash)); }
+
+  void VisitEntries(const std::function<void(const Hash&, uint64_t)>& visit) const override {
+    index_.VisitEntries([&](const CacheKey& key, uint64_t size) {
+      Hash hash;
+      std::memcpy(hash.bytes.data(), key.data(), sizeof key);
+      visit(hash, size);
+    });
+  }
+
+  void Forget(const Hash& hash) override { index_.Erase(MakeKey(hash)); }
 
   std::optional<CacheExtent> FindVerified(const Hash& hash) override {
     return FindVerifiedForRange(hash, 0, UINT64_MAX);

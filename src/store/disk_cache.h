@@ -41,6 +41,9 @@ struct DiskCacheOptions {
   bool allows_direct_writes = true;
   // FindVerified then omits entries outside the page cache, for which sendfile would wait.
   bool checks_residency = false;
+  // Lets an owner store entries under other keys than their SHA-256.
+  bool (*is_intact)(const Hash& key, std::string_view bytes) =
+      [](const Hash& key, std::string_view bytes) { return ComputeHash(bytes) == key; };
   FileSystem* file_system = &GetRealFileSystem();
 };
 
@@ -112,6 +115,13 @@ class DiskCache {
 
   // Looks only at the index in memory.
   virtual bool Contains(const Hash& hash) const = 0;
+
+  // Calls `visit`, which must not use the cache, with the size and the key of each entry. Only the
+  // first 16 bytes of the key are set.
+  virtual void VisitEntries(const std::function<void(const Hash&, uint64_t)>& /*visit*/) const {}
+
+  // Removes an entry from the index in memory. It may return when the cache is opened again.
+  virtual void Forget(const Hash& /*hash*/) {}
 
   // For sendfile; does not wait for the disk. Returns an entry only if Put or Get has seen its
   // bytes in this process, its file has not been modified from outside since, and it is not about

@@ -99,6 +99,12 @@ void DiskCacheIndex::Erase(const CacheKey& key) {
   entries_.erase(key);
 }
 
+void DiskCacheIndex::VisitEntries(
+    const std::function<void(const CacheKey&, uint64_t)>& visit) const {
+  const MutexLock lock(mutex_);
+  for (const auto& [key, entry] : entries_) visit(key, entry.size);
+}
+
 CacheSegmentPtr DiskCacheIndex::FindSegment(uint32_t number) const {
   const MutexLock lock(mutex_);
   const auto found = slots_.find(number);

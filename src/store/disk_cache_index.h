@@ -52,6 +52,8 @@ class DiskCacheIndex {
   uint64_t GetNewerBytes(uint32_t number) const;
 
   bool Contains(const CacheKey& key) const;
+  // Calls `visit` with the key and the size of each entry.
+  void VisitEntries(const std::function<void(const CacheKey&, uint64_t)>& visit) const;
   // Counts as a use of the entry.
   std::optional<CacheLocation> Find(const CacheKey& key);
   // Drops the entry unless `is_intact`. Does nothing if it has left `location`.

@@ -51,6 +51,7 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
   });
   PathLookup lookup(reader, release);
   std::vector<std::optional<EntryPtr>> entries(bundle.set.paths.size());
+  PartListBuilder traced_parts;
   std::optional<uint64_t> max_unconfirmed_bytes;
   for (const auto& [steps, attributes] : bundle.set.traces) {
     const uint64_t max_pack_bytes =
@@ -70,19 +71,24 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
       ZENITH_ASSIGN_OR_RETURN(const auto extents,
                               reader.GetExtents(**entry, step.offset, step.length));
       for (const auto& [file_offset, extent] : extents) {
-        if (extent.block && pack_bytes < max_pack_bytes &&
-            listed_objects.insert(extent.block->pack).second) {
-          pack_bytes += bundle.packs.emplace_back(extent.block->pack).size;
+        if (!extent.block) continue;
+        if (!traced_parts.ContainsPack(extent.block->pack)) {
+          if (pack_bytes >= max_pack_bytes) continue;
+          pack_bytes += extent.block->pack.size;
         }
+        traced_parts.AddBlock(*extent.block);
       }
     }
     if (!max_unconfirmed_bytes) {
       max_unconfirmed_bytes = std::max(pack_bytes, trace_tuning::kMinUnconfirmedPackBytes);
     }
   }
-  if (may_add_nearby_packs && !HasExactProfile(loader, release).value_or(false)) {
-    ZENITH_RETURN_IF_ERROR(AppendNearbyPacks(reader, release, bundle));
+  for (ObjectPart& part : traced_parts.BuildParts()) {
+    bundle.packs.push_back(part.object);
+    bundle.pack_ranges.push_back(std::move(part.ranges));
   }
+  bundle.is_predicted = may_add_nearby_packs && !HasExactProfile(loader, release).value_or(false);
+  if (bundle.is_predicted) ZENITH_RETURN_IF_ERROR(AppendNearbyPacks(reader, release, bundle));
   return bundle;
 }
 

@@ -13,8 +13,8 @@ COMMIT_REQUEST_TYPE = 4
 class RelayHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         relay = self.server
-        # A request that bypasses caches is still a request for the same file.
-        path = self.path.partition("?unique=")[0]
+        # A request that bypasses caches, or names ranges, is still a request for the same file.
+        path = self.path.partition("?unique=")[0].partition("?ranges=")[0]
         relay.paths.append(path)
         request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         connection = http.client.HTTPConnection("127.0.0.1", relay.target_port, timeout=120)

@@ -20,10 +20,13 @@ def list_sibling_errors(proxy):
     return [sibling["error"] for sibling in get_status(proxy)["siblings"] if "error" in sibling]
 
 
-def is_cached(proxy, object_path):
-    """`object_path` starts with "/objects/". Starts no fetch."""
+def is_cached(proxy, object_path, size):
+    """True if `proxy` has the first `size` bytes of an object, as ranges or whole.
+
+    `object_path` starts with "/objects/". Starts no fetch.
+    """
     try:
-        return bool(proxy.fetch(f"sibling{object_path}"))
+        return bool(proxy.fetch(f"sibling{object_path}?ranges=0-{size - 1}"))
     except urllib.error.HTTPError as error:
         assert error.code == 404
         return False

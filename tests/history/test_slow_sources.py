@@ -86,16 +86,19 @@ def test_a_proxy_that_serves_no_objects_is_blamed_and_later_restored(cluster, or
     proxies = [start_relay(cluster.start_proxy(allowed=replicas)) for _ in range(2)]
     mount = cluster.start_mount(sources=replicas, proxies=proxies)
 
-    def read_until_blamed():
+    def read_and_list_unhealthy():
         content = random.randbytes(10_000)
         mount.wait_for_revision(cluster.publish({"file": content}, "/next")["revision"])
         assert (mount.path / "next/file").read_bytes() == content
         return list_unhealthy_sources(mount)
 
     with apply_link_fault("half_dead_server", "", proxies[:1], random.Random(1), []):
-        assert wait_until(read_until_blamed, "an unhealthy source") == [proxies[0].url]
+        # A server that pauses is rightly demoted too, but recovers. RouteDemotionTest checks that a
+        # stalled proxy demotes no other source.
+        wait_until(lambda: read_and_list_unhealthy() == [proxies[0].url],
+                   "only that proxy's demotion")
         assert_files_match(mount.path / "release", FILES)
-    wait_until(lambda: not read_until_blamed(), "the proxy to be healthy again")
+    wait_until(lambda: not read_and_list_unhealthy(), "the proxy to be healthy again")
 
 
 def test_a_proxy_with_a_hung_disk_keeps_serving(cluster, origin, tmp_path):

@@ -13,7 +13,7 @@ void SharedObjectLog::RecordUse(const ObjectRef& object, uint64_t worker_id) {
     usage = {.first_worker_id = worker_id};
   }
   usage.is_shared |= worker_id != usage.first_worker_id;
-  if (usage.is_shared && usage.entry_number == 0) AppendIfCached(object, usage);
+  if (usage.is_shared && usage.entry_number == 0) AppendIfCached({object}, usage);
 }
 
 void SharedObjectLog::RecordSharing(const ObjectRef& object) {
@@ -21,13 +21,13 @@ void SharedObjectLog::RecordSharing(const ObjectRef& object) {
   const MutexLock lock(mutex_);
   Usage& usage = GetUsage(object.hash, /*worker_id=*/0);
   usage.is_shared = true;
-  if (usage.entry_number <= dropped_entry_count_) AppendIfCached(object, usage);
+  if (usage.entry_number <= dropped_entry_count_) AppendIfCached({object}, usage);
 }
 
-void SharedObjectLog::RecordStore(const ObjectRef& object) {
+void SharedObjectLog::RecordStore(const ObjectPart& part) {
   const MutexLock lock(mutex_);
-  Usage* usage = usages_.Find(object.hash);
-  if (usage != nullptr && usage->is_shared) AppendIfCached(object, *usage);
+  Usage* usage = usages_.Find(part.object.hash);
+  if (usage != nullptr && usage->is_shared) AppendIfCached(part, *usage);
 }
 
 SharedObjectPage SharedObjectLog::ReadPage(LogCursor cursor) const {
@@ -36,7 +36,7 @@ SharedObjectPage SharedObjectLog::ReadPage(LogCursor cursor) const {
   uint64_t number =
       std::clamp<uint64_t>(cursor.instance_id == instance_id_ ? cursor.entry_number : 0,
                            dropped_entry_count_, end_number);
-  std::vector<ObjectRef> objects;
+  std::vector<ObjectPart> objects;
   for (; number < end_number && objects.size() < kMaxObjectsPerPage; ++number) {
     objects.push_back(entries_[number - dropped_entry_count_]);
   }
@@ -49,15 +49,21 @@ SharedObjectLog::Usage& SharedObjectLog::GetUsage(const Hash& hash, uint64_t wor
   return *usages_.Find(hash);
 }
 
-void SharedObjectLog::AppendIfCached(const ObjectRef& object, Usage& usage) {
-  if (!cache_.Contains(object.hash)) return;
+void SharedObjectLog::AppendIfCached(ObjectPart part, Usage& usage) {
   // The size may come from a worker, and a sibling rejects a page with an impossible one.
-  entries_.push_back({object.hash, std::clamp<uint64_t>(object.size, 1, kMaxObjectBytes)});
-  entry_bytes_ += entries_.back().size;
+  part.object.size = std::clamp<uint64_t>(part.object.size, 1, kMaxObjectBytes);
+  const std::vector<ObjectPart> cached_parts =
+      cache_.ContainsObject(part.object.hash)
+          ? std::vector<ObjectPart>{{part.object}}
+          : SplitIntoParts(part.object, cache_.ListCachedRanges(part));
+  if (cached_parts.empty()) return;
+  for (const ObjectPart& cached_part : cached_parts) {
+    entry_bytes_ += entries_.emplace_back(cached_part).CountBytes();
+  }
   usage.entry_number = dropped_entry_count_ + entries_.size();
   usage.entry_time = GetMonotonicTime();
   while (entry_bytes_ > max_bytes_ || entries_.size() > kMaxEntryCount) {
-    entry_bytes_ -= entries_.front().size;
+    entry_bytes_ -= entries_.front().CountBytes();
     entries_.pop_front();
     ++dropped_entry_count_;
   }

@@ -36,7 +36,7 @@ double SiblingFetch::GetRecentBytesPerSecond(Duration /*period*/, MonotonicTime 
 }
 
 void SiblingFetch::Start() {
-  const auto& [object, route] = std::tie(request().object, request().route);
+  const auto& [object, route] = std::tie(request().part.object, request().route);
   if (!siblings_.IsResponsive(route.sibling_url)) {
     return Fail(AbortedError("sibling {} does not respond", route.sibling_url));
   }
@@ -44,7 +44,7 @@ void SiblingFetch::Start() {
   HttpClientRequest http_request{.headers = siblings_.MakeRequestHeaders(route.sibling_url),
                                  .connect_timeout = kSiblingStallTimeout,
                                  .stall_timeout = kSiblingStallTimeout};
-  const std::string path = MakeObjectUrlPath(object.hash);
+  const std::string path = MakePartUrlPath(request().part);
   if (route.IsLookup()) {
     http_request.url = route.sibling_url + std::string(kSiblingUrlPath) + path;
     return SendRequest(std::move(http_request));

@@ -9,9 +9,9 @@ namespace zenith {
 
 using namespace proxy_tuning;
 
-SiblingFollower::SiblingFollower(SiblingSet& siblings, SharedObjectLog& log,
-                                 const ProxyCache& cache, MissCollapser& misses, HttpClient& client)
-    : siblings_(siblings), log_(log), cache_(cache), misses_(misses), client_(client) {
+SiblingFollower::SiblingFollower(SiblingSet& siblings, SharedObjectLog& log, const PartCache& cache,
+                                 PartFetcher& fetcher, HttpClient& client)
+    : siblings_(siblings), log_(log), cache_(cache), fetcher_(fetcher), client_(client) {
   for (const std::string& url : siblings.urls()) followers_.emplace_back().url = url;
   for (Follower& follower : followers_) Poll(follower);
 }
@@ -24,7 +24,7 @@ void SiblingFollower::Poll(Follower& follower) {
   lock.unlock();
   client_.Start({.url = url,
                  .headers = siblings_.MakeRequestHeaders(follower.url),
-                 .max_response_bytes = kMiB,
+                 .max_response_bytes = 4 * kMiB,
                  .connect_timeout = kSiblingStallTimeout,
                  .stall_timeout = kSiblingStallTimeout},
                 [this, &follower, cursor](const StatusOr<HttpClientResponse>& response) {
@@ -51,17 +51,17 @@ void SiblingFollower::HandlePage(Follower& follower, LogCursor requested_cursor,
   const bool has_more_pages = takes_page && page->objects.size() == kMaxObjectsPerPage;
   if (takes_page) {
     follower.cursor = page->end;
-    for (const ObjectRef& object : page->objects) {
-      if (!siblings_.ShouldHoldCopy(object.hash)) continue;
-      log_.RecordSharing(object);
-      if (!cache_.Contains(object.hash)) StartCopy(follower, object);
+    for (const ObjectPart& part : page->objects) {
+      if (!siblings_.ShouldHoldCopy(part.object.hash)) continue;
+      log_.RecordSharing(part.object);
+      if (!cache_.Contains(part)) StartCopy(follower, part);
     }
   }
   client_.Schedule(has_more_pages ? std::chrono::milliseconds(0) : kSiblingPollInterval,
                    [this, &follower] { Poll(follower); });
 }
 
-void SiblingFollower::StartCopy(Follower& follower, const ObjectRef& object) {
+void SiblingFollower::StartCopy(Follower& follower, const ObjectPart& part) {
   ++follower.pending_copy_count;
   const auto finish_copy = [this, &follower](const StatusOr<MissResult>& result) {
     const MutexLock lock(mutex_);
@@ -70,7 +70,7 @@ void SiblingFollower::StartCopy(Follower& follower, const ObjectRef& object) {
     if (!status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status))
       follower.cursor = {};
   };
-  misses_.Fetch({object, {.sibling_url = follower.url}, FetchPriority::kBackground}, {finish_copy});
+  fetcher_.Fetch({part, {.sibling_url = follower.url}, FetchPriority::kBackground}, {finish_copy});
 }
 
 nlohmann::json SiblingFollower::DescribeSiblings() const {

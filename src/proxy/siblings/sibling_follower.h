@@ -4,17 +4,17 @@
 #include <list>
 #include <nlohmann/json_fwd.hpp>
 
-#include "proxy/miss_collapser.h"
+#include "proxy/parts/part_fetcher.h"
 
 namespace zenith {
 
 // The first poll reads a sibling's whole log, which fills a restarted or added proxy. The polls
 // also tell `siblings` which of them respond. Thread-safe. Stop `client`, and the client of
-// `misses`, before destroying it.
+// `fetcher`, before destroying it.
 class SiblingFollower {
  public:
-  SiblingFollower(SiblingSet& siblings, SharedObjectLog& log, const ProxyCache& cache,
-                  MissCollapser& misses, HttpClient& client);
+  SiblingFollower(SiblingSet& siblings, SharedObjectLog& log, const PartCache& cache,
+                  PartFetcher& fetcher, HttpClient& client);
 
   // Returns the "siblings" member of the proxy's status.
   nlohmann::json DescribeSiblings() const;
@@ -32,12 +32,12 @@ class SiblingFollower {
   void Poll(Follower& follower);
   void HandlePage(Follower& follower, LogCursor requested_cursor,
                   const StatusOr<SharedObjectPage>& page);
-  void StartCopy(Follower& follower, const ObjectRef& object) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartCopy(Follower& follower, const ObjectPart& part) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   SiblingSet& siblings_;
   SharedObjectLog& log_;
-  const ProxyCache& cache_;
-  MissCollapser& misses_;
+  const PartCache& cache_;
+  PartFetcher& fetcher_;
   HttpClient& client_;
 
   mutable Mutex mutex_;  // Guards the elements of `followers_`, except for their `url`.

@@ -9,14 +9,19 @@ std::string EncodeSharedObjectPage(const SharedObjectPage& page) {
   writer.WriteVarint(page.end.instance_id);
   writer.WriteVarint(page.end.entry_number);
   writer.WriteVarint(page.objects.size());
-  for (const ObjectRef& object : page.objects) WriteObjectRef(writer, object);
+  for (const auto& [object, ranges] : page.objects) {
+    WriteObjectRef(writer, object);
+    WriteRangeList(writer, ranges);
+  }
   return writer.TakeBytes();
 }
 
 StatusOr<SharedObjectPage> DecodeSharedObjectPage(std::string_view bytes) {
   ByteReader reader(bytes);
   SharedObjectPage page{.end = {reader.ReadVarint(), reader.ReadVarint()},
-                        .objects = ReadList(reader, kMaxObjectsPerPage, ReadObjectRef)};
+                        .objects = ReadList(reader, kMaxObjectsPerPage, [&](ByteReader&) {
+                          return ObjectPart{ReadObjectRef(reader), ReadRangeList(reader)};
+                        })};
   return FinishDecoding(reader, std::move(page), "list of shared objects");
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "format/object_ref.h"
+#include "format/object_part.h"
 
 namespace zenith {
 
@@ -16,7 +16,7 @@ inline constexpr std::string_view kSiblingHeader = "Zenith-Sibling";
 inline constexpr std::string_view kPurgeRequirementHeader = "Zenith-Purges";
 
 // GET with the query "instance=ID&after=NUMBER" returns a SharedObjectPage. Below this path, an
-// object's path returns that object only if it is cached.
+// path of an object or of a part returns that only if it is cached.
 inline constexpr std::string_view kSiblingUrlPath = "/sibling";
 
 inline constexpr size_t kMaxObjectsPerPage = 1024;
@@ -31,7 +31,7 @@ struct LogCursor {
 
 struct SharedObjectPage {
   LogCursor end;
-  std::vector<ObjectRef> objects;
+  std::vector<ObjectPart> objects;
 
   friend bool operator==(const SharedObjectPage&, const SharedObjectPage&) = default;
 };

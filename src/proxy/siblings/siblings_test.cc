@@ -4,6 +4,7 @@
 #include "proxy/siblings/shared_object_log.h"
 #include "proxy/siblings/sibling_set.h"
 #include "proxy/testing/proxy_fixture.h"
+#include "test_main/test_clock.h"
 
 namespace zenith {
 namespace {
@@ -16,7 +17,8 @@ ObjectRef MakeReference(const std::string& content) {
 }
 
 TEST(SiblingProtocolTest, DecodesTheGoldenPageAndRejectsATruncatedOne) {
-  const SharedObjectPage page{{UINT64_MAX, 300}, {MakeReference("a"), MakeReference("bc")}};
+  const SharedObjectPage page{{UINT64_MAX, 300},
+                              {{MakeReference("a")}, {MakeReference("bcd"), {{0, 1}, {2, 1}}}}};
   const std::string bytes = LoadGoldenFile("shared_objects.v1", EncodeSharedObjectPage(page));
   EXPECT_EQ(DecodeSharedObjectPage(bytes).value(), page);
   EXPECT_FALSE(DecodeSharedObjectPage(bytes.substr(0, bytes.size() - 1)).ok());
@@ -26,13 +28,14 @@ class SharedObjectLogTest : public testing::Test {
  protected:
   ObjectRef StoreObject(const std::string& content) {
     cache_.Store(ComputeHash(content), content, /*inventory_count=*/0);
-    log_.RecordStore(MakeReference(content));
+    log_.RecordStore({MakeReference(content)});
     return MakeReference(content);
   }
 
   const TemporaryDirectory directory_;
   ProxyCache cache_{DiskCache::Open({.directory = directory_.GetPath("cache")}).value()};
-  SharedObjectLog log_{cache_, /*max_bytes=*/10};
+  PartCache parts_{cache_};
+  SharedObjectLog log_{parts_, /*max_bytes=*/10};
 };
 
 TEST_F(SharedObjectLogTest, ListsAnObjectOnceWhenItIsCachedAndASecondWorkerHasUsedIt) {
@@ -42,15 +45,25 @@ TEST_F(SharedObjectLogTest, ListsAnObjectOnceWhenItIsCachedAndASecondWorkerHasUs
   for (const ObjectRef& object : {cached, cached, MakeReference("b")}) log_.RecordUse(object, 2);
   log_.RecordSharing(cached);
   const SharedObjectPage page = log_.ReadPage({});
-  EXPECT_THAT(page.objects, ElementsAre(cached));
+  EXPECT_THAT(page.objects, ElementsAre(ObjectPart{cached}));
   const ObjectRef later = StoreObject("b");
-  EXPECT_THAT(log_.ReadPage(page.end).objects, ElementsAre(later));
+  EXPECT_THAT(log_.ReadPage(page.end).objects, ElementsAre(ObjectPart{later}));
+}
+
+TEST_F(SharedObjectLogTest, ListsTheCachedRangesOfASharedPackAndThenEachNewOne) {
+  const ObjectPart first{MakeReference("0123456789"), {{0, 2}, {4, 1}}};
+  const ObjectPart second{first.object, {{8, 1}}};
+  parts_.Store(first, "014", /*inventory_count=*/0);
+  log_.RecordSharing(first.object);
+  parts_.Store(second, "8", /*inventory_count=*/0);
+  log_.RecordStore(second);
+  EXPECT_THAT(log_.ReadPage({}).objects, ElementsAre(first, second));
 }
 
 TEST_F(SharedObjectLogTest, KeepsTheNewestEntriesAndIgnoresTheCursorOfAnotherInstance) {
   for (const char* content : {"aaaa", "bbbb", "cccc"}) log_.RecordSharing(StoreObject(content));
   EXPECT_THAT(log_.ReadPage({log_.instance_id() + 1, 3}).objects,
-              ElementsAre(MakeReference("bbbb"), MakeReference("cccc")));
+              ElementsAre(ObjectPart{MakeReference("bbbb")}, ObjectPart{MakeReference("cccc")}));
   EXPECT_THAT(log_.ReadPage({log_.instance_id(), UINT64_MAX}).objects, IsEmpty());
 }
 
@@ -161,6 +174,39 @@ TEST_F(SiblingTest, AnObjectThatBothProxiesAreAskedForIsFetchedOnceByItsOwner) {
   EXPECT_FALSE(response.headers.Contains(kUpstreamHeader));
   EXPECT_EQ(GetFromSibling(path).headers.Get(kCacheHeader), kCacheHit);
   EXPECT_EQ(first_.CountRequests(path), 1);
+}
+
+// journal/bugs/Z102: workers hedge at every proxy and replica. No timer fires, so the budget is
+// exact.
+TEST_F(SiblingTest, EachByteCrossesTheWanOnceAlthoughWorkersHedgeEveryRequest) {
+  StartRealSibling();
+  const ManualClock clock;
+  std::vector<std::pair<std::string, std::future<HttpClientResponse>>> responses;
+  std::vector<std::string> contents;
+  std::atomic<size_t> report_count = 0;
+  for (int index = 0; index < 8; ++index) {
+    const std::string& content = contents.emplace_back(MakeContent(/*is_of_sibling=*/true));
+    const std::string path = MakeObjectUrlPath(ComputeHash(content));
+    first_.HoldRequests(path);
+    for (const auto& [upstream_url, proxy_url] :
+         {std::pair(first_.url(), sibling_url_), std::pair(first_.url(), proxy_->url()),
+          std::pair(first_.url() + "/mirror", sibling_url_),
+          std::pair(first_.url() + "/mirror", proxy_->url())}) {
+      HttpClientRequest request{.url = upstream_url + path, .proxy_url = proxy_url};
+      AddFetchHeader({.object_bytes = content.size(), .needs_progress_reports = true},
+                     request.headers);
+      request.on_interim_response = [&](const HttpHeaders&) { ++report_count; };
+      responses.emplace_back(content, StartRequest(std::move(request)));
+      while (report_count < responses.size()) std::this_thread::yield();
+    }
+  }
+  for (const std::string& content : contents) first_.AddObject(content);
+  for (auto& [content, response] : responses) EXPECT_EQ(response.get().body, content);
+  for (const std::string& content : contents) {
+    const std::string path = MakeObjectUrlPath(ComputeHash(content));
+    EXPECT_EQ(first_.CountRequests(path), 1);
+    EXPECT_EQ(first_.CountRequests("/mirror" + path), 0);
+  }
 }
 
 TEST_F(SiblingTest, AnOwnerTakesOnlyWhatItsSiblingHasCached) {

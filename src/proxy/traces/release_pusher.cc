@@ -9,6 +9,7 @@
 #include "catalog/tree_reader.h"
 #include "format/manifest.h"
 #include "http/protocol.h"
+#include "proxy/traces/push_plan.h"
 #include "proxy/tuning.h"
 #include "trace/path_lookup.h"
 
@@ -51,22 +52,25 @@ struct ReleasePusher::Push {
 
   PushRequest request;
   Duration retry_delay;
+  bool has_guesses = false;  // A repeated push keeps them, although the site then lacks less.
   MonotonicTime start_time = GetMonotonicTime();
   bool is_planned = false;
   bool is_superseded = false;
   bool is_over_budget = false;
-  std::deque<ObjectRef> remaining;
+  std::deque<ObjectPart> remaining;
   int fetch_count = 0;
   int failure_count = 0;
   uint64_t total_bytes = 0;
   uint64_t cached_bytes = 0;
 };
 
-ReleasePusher::ReleasePusher(ProxyCache& cache, MissCollapser& misses, HttpClient& http,
+ReleasePusher::ReleasePusher(PartCache& cache, PartFetcher& fetcher,
+                             SharedObjectLog& shared_objects, HttpClient& http,
                              RepositoryIds& repository_ids, uint64_t daily_bytes,
                              const PushedVolume& pushed, std::stop_token stop_token)
     : cache_(cache),
-      misses_(misses),
+      fetcher_(fetcher),
+      shared_objects_(shared_objects),
       http_(http),
       repository_ids_(repository_ids),
       daily_bytes_(daily_bytes),
@@ -103,7 +107,7 @@ bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteSha
       push->is_superseded = true;
       std::erase(queue_, push);
     }
-    push = std::make_shared<Push>(Push{request, retry_delay});
+    push = std::make_shared<Push>(Push{request, retry_delay, push != nullptr && push->has_guesses});
     if (!pool_.TrySubmit([=, this] { PlanPush(push, shard, is_urgent); })) {
       pushes_.erase(position);
     }
@@ -118,11 +122,11 @@ bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteSha
 StatusOr<std::string> ReleasePusher::LoadObject(const std::string& upstream_url,
                                                 const ObjectRef& object) {
   if (stop_token_.stop_requested()) return CancelledError("the proxy is stopping");
-  if (const std::optional<HttpBody> body = cache_.Find(object.hash)) return ReadBody(*body);
+  if (const std::optional<HttpBody> body = cache_.FindObject(object.hash)) return ReadBody(*body);
   const auto promise = std::make_shared<std::promise<StatusOr<MissResult>>>();
   std::future<StatusOr<MissResult>> future = promise->get_future();
-  misses_.Fetch({object, {upstream_url}, FetchPriority::kSpeculative},
-                {[promise](const StatusOr<MissResult>& result) { promise->set_value(result); }});
+  fetcher_.Fetch({{object}, {upstream_url}, FetchPriority::kSpeculative},
+                 {[promise](const StatusOr<MissResult>& result) { promise->set_value(result); }});
   while (future.wait_for(std::chrono::milliseconds(50)) != std::future_status::ready) {
     if (stop_token_.stop_requested()) return CancelledError("the proxy is stopping");
   }
@@ -152,6 +156,8 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
   const auto& [entry, upstream_url] = push->request;
   const StatusOr<std::string> bytes = LoadObject(upstream_url, entry.bundle);
   const StatusOr<TraceBundle> bundle = bytes.ok() ? DecodeTraceBundle(*bytes) : bytes.status();
+  const auto estimate_fetch_bytes = std::bind_front(&PartFetcher::EstimateFetchBytes, &fetcher_);
+  PushPlan plan = bundle.ok() ? MakePushPlan(*bundle, shard, estimate_fetch_bytes) : PushPlan();
   const MutexLock lock(mutex_);
   push->is_planned = true;
   if (!bundle.ok()) {
@@ -159,16 +165,17 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
     return LogDebug("cannot push {}: {}", Quote("/" + entry.release), bundle.status());
   }
   if (push->is_superseded) return;
-  for (const std::vector<ObjectRef>* objects : {&bundle->catalogs, &bundle->packs}) {
-    for (const ObjectRef& object : *objects) {
-      if (!shard.OwnsObject(object.hash)) continue;
-      misses_.ShareObject(object);
-      push->total_bytes += object.size;
-      if (cache_.Contains(object.hash)) {
-        push->cached_bytes += object.size;
-      } else {
-        push->remaining.push_back(object);
-      }
+  // A job that already runs sends its own guesses as hints.
+  push->has_guesses |= plan.needs_guesses && !is_urgent;
+  std::vector<ObjectPart>& parts = plan.traced_parts;
+  if (push->has_guesses) parts.insert(parts.end(), plan.guesses.begin(), plan.guesses.end());
+  for (const ObjectPart& part : parts) {
+    shared_objects_.RecordSharing(part.object);
+    push->total_bytes += part.CountBytes();
+    if (cache_.Contains(part)) {
+      push->cached_bytes += part.CountBytes();
+    } else {
+      push->remaining.push_back(part);
     }
   }
   queue_.insert(is_urgent ? queue_.begin() : queue_.end(), push);
@@ -177,7 +184,7 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
 
 void ReleasePusher::StartFetches() {
   if (const int64_t day = GetUnixSeconds() / kSecondsPerDay; day != pushed_.day) pushed_ = {day};
-  while (!queue_.empty() && fetch_counts_.size() < kMaxPushFetchCount &&
+  while (!queue_.empty() && running_fetches_.size() < kMaxPushFetchCount &&
          !stop_token_.stop_requested()) {
     const PushPtr push = queue_.front();
     if (push->remaining.empty() || push->is_over_budget ||
@@ -186,47 +193,49 @@ void ReleasePusher::StartFetches() {
       queue_.pop_front();
       continue;
     }
-    const ObjectRef object = push->remaining.front();
+    const ObjectPart part = std::move(push->remaining.front());
     push->remaining.pop_front();
-    if (cache_.Contains(object.hash)) {
-      push->cached_bytes += object.size;
+    const uint64_t fetch_bytes = fetcher_.EstimateFetchBytes(part);
+    if (fetch_bytes == 0) {
+      push->cached_bytes += part.CountBytes();
       continue;
     }
-    if (!fetch_counts_.contains(object.hash)) {
-      push->is_over_budget = pushed_.byte_count + object.size > daily_bytes_;
+    if (!running_fetches_.contains(part)) {
+      push->is_over_budget = pushed_.byte_count + fetch_bytes > daily_bytes_;
       if (push->is_over_budget) {
         PushMetrics::Get().skipped_pushes.Increment();
         continue;
       }
-      pushed_.byte_count += object.size;
+      pushed_.byte_count += running_fetches_[part].charged_bytes = fetch_bytes;
       const WriterLock unread_lock(unread_mutex_);
-      unread_sizes_.Insert(object.hash, object.size);
+      unread_sizes_.Insert(part.object.hash);
+      *unread_sizes_.Find(part.object.hash) += fetch_bytes;
     }
-    ++fetch_counts_[object.hash];
+    ++running_fetches_[part].push_count;
     ++push->fetch_count;
-    misses_.Fetch({object, {push->request.upstream_url}, FetchPriority::kBackground},
-                  {[this, push, object](const StatusOr<MissResult>& result) {
-                    FinishFetch(push, object, result.ok());
-                  }});
+    fetcher_.Fetch({part, {push->request.upstream_url}, FetchPriority::kBackground},
+                   {[this, push, part](const StatusOr<MissResult>& result) {
+                     FinishFetch(push, part, result.ok());
+                   }});
   }
 }
 
-void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectRef& object, bool is_stored) {
+void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectPart& part, bool is_stored) {
   const MutexLock lock(mutex_);
   --push->fetch_count;
   if (is_stored) {
-    push->cached_bytes += object.size;
+    push->cached_bytes += part.CountBytes();
   } else {
     ++push->failure_count;
   }
-  if (--fetch_counts_[object.hash] == 0) {
-    fetch_counts_.erase(object.hash);
+  if (const auto fetch = running_fetches_.find(part); --fetch->second.push_count == 0) {
+    const uint64_t charged_bytes = running_fetches_.extract(fetch).mapped().charged_bytes;
     if (is_stored) {
-      PushMetrics::Get().pushed_bytes.Increment(static_cast<double>(object.size));
+      PushMetrics::Get().pushed_bytes.Increment(static_cast<double>(charged_bytes));
     } else {
-      pushed_.byte_count -= std::min(pushed_.byte_count, object.size);
+      pushed_.byte_count -= std::min(pushed_.byte_count, charged_bytes);
       const WriterLock unread_lock(unread_mutex_);
-      unread_sizes_.Erase(object.hash);
+      unread_sizes_.Erase(part.object.hash);
     }
   }
   StartFetches();

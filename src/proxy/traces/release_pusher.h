@@ -7,7 +7,7 @@
 #include "base/mutex.h"
 #include "base/recent_map.h"
 #include "fetch/site_shard.h"
-#include "proxy/miss_collapser.h"
+#include "proxy/parts/part_fetcher.h"
 #include "proxy/traces/repository_ids.h"
 #include "proxy/traces/site_usage.h"
 
@@ -17,7 +17,7 @@ struct PushStatus {
   std::string release;
   ObjectRef bundle;
   std::string_view state;  // "fetching", "complete", "over-budget" or "failed".
-  // Of the objects that this proxy owns. Both are 0 until the bundle has arrived.
+  // Of the objects and ranges that this proxy owns. Both are 0 until the bundle has arrived.
   uint64_t total_bytes = 0;
   uint64_t cached_bytes = 0;
   std::string upstream_url;
@@ -25,12 +25,12 @@ struct PushStatus {
 };
 
 // Uses only WAN capacity that would be idle. Thread-safe, and no method blocks. Before destroying
-// it, request a stop through `stop_token`, call WaitUntilStopped, and stop the client of `misses`.
+// it, request a stop through `stop_token`, call WaitUntilStopped, and stop the client of `fetcher`.
 class ReleasePusher {
  public:
-  ReleasePusher(ProxyCache& cache, MissCollapser& misses, HttpClient& http,
-                RepositoryIds& repository_ids, uint64_t daily_bytes, const PushedVolume& pushed,
-                std::stop_token stop_token);
+  ReleasePusher(PartCache& cache, PartFetcher& fetcher, SharedObjectLog& shared_objects,
+                HttpClient& http, RepositoryIds& repository_ids, uint64_t daily_bytes,
+                const PushedVolume& pushed, std::stop_token stop_token);
 
   // Ignores the bundles that it has pushed already, but repeats incomplete pushes now and then.
   // Urgent pushes overtake the others. Returns whether it started any.
@@ -49,6 +49,10 @@ class ReleasePusher {
  private:
   struct Push;
   using PushPtr = std::shared_ptr<Push>;
+  struct RunningFetch {
+    int push_count = 0;
+    uint64_t charged_bytes = 0;  // To the daily budget.
+  };
 
   // These three run on `pool_`.
   StatusOr<std::string> LoadObject(const std::string& upstream_url, const ObjectRef& object);
@@ -56,10 +60,11 @@ class ReleasePusher {
   Status FetchUpperCatalogs(const std::vector<PushRequest>& requests);
 
   void StartFetches() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void FinishFetch(const PushPtr& push, const ObjectRef& object, bool is_stored);
+  void FinishFetch(const PushPtr& push, const ObjectPart& part, bool is_stored);
 
-  ProxyCache& cache_;
-  MissCollapser& misses_;
+  PartCache& cache_;
+  PartFetcher& fetcher_;
+  SharedObjectLog& shared_objects_;
   HttpClient& http_;
   RepositoryIds& repository_ids_;
   const uint64_t daily_bytes_;
@@ -69,7 +74,7 @@ class ReleasePusher {
   // The last push of each release of each repository, by the release's path.
   std::multimap<std::string, PushPtr> pushes_ ABSL_GUARDED_BY(mutex_);
   std::deque<PushPtr> queue_ ABSL_GUARDED_BY(mutex_);
-  absl::flat_hash_map<Hash, int> fetch_counts_ ABSL_GUARDED_BY(mutex_);  // In progress.
+  std::map<ObjectPart, RunningFetch> running_fetches_ ABSL_GUARDED_BY(mutex_);
   PushedVolume pushed_ ABSL_GUARDED_BY(mutex_);
 
   SharedMutex unread_mutex_;

@@ -22,8 +22,9 @@ size_t HashDirectory(std::string_view repository_id, std::string_view path) {
 
 using namespace proxy_tuning;
 
-SiteTraces::SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
-                       std::unique_ptr<HttpClient> http, ReportObserver on_report)
+SiteTraces::SiteTraces(const ProxyOptions& options, PartCache& cache, PartFetcher& fetcher,
+                       SharedObjectLog& shared_objects, std::unique_ptr<HttpClient> http,
+                       ReportObserver on_report)
     : on_report_(std::move(on_report)),
       usage_path_(options.cache_directory + "/site-usage"),
       siblings_(options.siblings),
@@ -31,7 +32,7 @@ SiteTraces::SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissColla
       usage_(LoadStateFile(GetRealFileSystem(), usage_path_, DecodeSiteUsage)),
       saved_usage_(usage_),
       shard_(usage_.shard),
-      pusher_(cache, misses, *http_, repository_ids_,
+      pusher_(cache, fetcher, shared_objects, *http_, repository_ids_,
               options.daily_push_bytes.value_or(options.cache_bytes / 4), usage_.pushed,
               stop_source_.get_token()),
       intake_(std::in_place, std::bind_front(&SiteTraces::ConsumeReport, this)) {

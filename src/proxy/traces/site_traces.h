@@ -17,14 +17,15 @@ namespace zenith {
 
 // One thread per upstream follows its index: from the start for an allowed URL, and from the first
 // request for a repository below one. Thread-safe. To shut down, stop the HTTP server, call Stop,
-// and stop the client of `misses`.
+// and stop the client of `fetcher`.
 class SiteTraces {
  public:
   // Told of each admitted report, on a thread that may block.
   using ReportObserver = std::function<void(const std::string& upstream_url, const TraceReport&)>;
 
-  SiteTraces(const ProxyOptions& options, ProxyCache& cache, MissCollapser& misses,
-             std::unique_ptr<HttpClient> http, ReportObserver on_report);
+  SiteTraces(const ProxyOptions& options, PartCache& cache, PartFetcher& fetcher,
+             SharedObjectLog& shared_objects, std::unique_ptr<HttpClient> http,
+             ReportObserver on_report);
 
   void Stop();
 

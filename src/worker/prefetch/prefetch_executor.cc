@@ -100,7 +100,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
 
 void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
                                     const PrefetchStreamPtr& guess_stream) {
-  std::vector<ObjectRef> hints;
+  PartListBuilder hint_builder;
   PrefetchBatch fetches;
   for (const BlockRef& block : blocks) {
     const BlockRef pack = MakeWholeObjectBlock(block.pack);
@@ -111,14 +111,20 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
       if (site_.WasRead(pack.hash) || catalogs_.MayBePurged(pack.hash)) continue;
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
     }
-    if (!site_.RecordRequest(pack.hash)) continue;
+    const bool is_first_request = site_.RecordRequest(pack.hash);
+    if (is_hinted && guess_stream == nullptr) {
+      hint_builder.AddBlock(block);
+      continue;
+    }
+    if (!is_first_request) continue;
     if (guess_stream != nullptr) ChargeGuess(guess_stream, pack);
     if (is_hinted) {
-      hints.push_back(block.pack);
+      hint_builder.AddBlock(pack);
     } else {
       fetches.blocks.push_back(pack);
     }
   }
+  const std::vector<ObjectPart> hints = hint_builder.BuildParts();
   if (!hints.empty()) LogDebug("hinting {} packs", hints.size());
   fetcher_.SendHints(hints, guess_stream ? guess_stream->hint_priority : HintPriority::kNormal);
   if (!fetches.blocks.empty()) Enqueue({pack_stream_, std::move(fetches), /*is_guess=*/true});

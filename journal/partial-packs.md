@@ -1,0 +1,34 @@
+# Fetching and caching ranges of packs
+
+**Problem.** Proxies fetched, pushed and cached whole packs. A worker with the predecessor needed 3 to 33 MB of an update, but its site fetched 34 to 97.
+A traced job at a cold site moved up to 4.8 times its need. The targets are 7.5, 6, 27 and 52 MB for the four pairs of [deltas.md](deltas.md), and 1.5 times the need.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Unit of the cache | Blocks, verified by hashes that workers send | A hash per block in every request and hint, one index entry per block, and no gain for released workers |
+| | Aligned slices of 16 or 64 KiB | Needs no index of ranges. But a hit of 1 MiB takes up to 64 lookups, and a delta's block of 2 KiB costs a slice |
+| | **Each fetched range is an entry** | Chosen. Its key starts with the pack's hash prefix, so purges and inventories needed no change |
+| Verification | Assemble and verify a pack once its ranges cover it | Most never do |
+| | **Workers verify; their `no-cache` drops the ranges and fetches the pack** | Chosen. Released workers already do that. A checksum in the entry detects disk decay |
+| Several ranges | One request each | HTTP/1.1 has one request per connection and round trip, and a proxy has 44 warm connections |
+| | `multipart/byteranges` | Works with nginx, but needs a multipart parser, and an interrupted response cannot be resumed |
+| | **A query, answered with the concatenation** | Chosen. A server that ignores it sends the pack, which is still a correct answer. It then gets single ranges |
+| Ranges of a push | Each proxy resolves the traces through the catalogs | Repeats the origin's work at every site, and starts several round trips later |
+| | **The origin lists them in the bundle** | Chosen. A skippable frame hides them from released readers |
+
+A response may consist of several cached ranges, so `HttpBody` became a concatenation of file extents, which are still sent with `sendfile`. The hit path
+of a whole pack has the same single lookup as before.
+
+## Guesses
+
+Whole packs were also the site's speculation. After a major update (SciPy of an older year as predecessor; the site lacked 96% of the traced bytes), pushing
+only the traced ranges took 75 MB instead of 170, but two seen programs then fetched 41 MB more during their start, and took 3.6 s instead of 2.2 (single runs,
+loaded machine). After small updates the site lacks 1% (SciPy prefix), 11% (ROOT patch) and about 40% (SciPy patch), and the job's reader missed once or not at all.
+So a push includes the old guesses only from 60%.
+
+**A wrong guess** was that any second miss in a pack should fetch its rest. Nearly all misses of a traced job are the worker's own guesses of untraced
+files, in pairs. That rule added 15 to 17 MB to the 29 of the SciPy patch. Misses of readers and of guesses now have separate limits.

@@ -1,0 +1,72 @@
+"""A proxy fetches and caches only the ranges of packs that traces name."""
+
+import random
+
+import pytest
+
+from harness import wait_until
+from harness.fault_relay import FaultRelay
+from harness.stored_copies import list_copies
+from harness.traces import list_reads, post_report, wait_for_push
+from test_purge import assert_no_copies, purge
+
+# Incompressible, so that a server's files hold these bytes. One pack holds them all.
+CONTENTS = {f"lib/{index}": random.Random(index).randbytes(200_000) for index in range(8)}
+TRACED_NAMES = ["lib/1", "lib/5"]
+REJECTED_PACKS = "zenith_proxy_rejected_packs_total"
+
+
+def get_marker(name):
+    return CONTENTS[name][1000:1064]
+
+
+@pytest.fixture
+def wan(cluster):
+    """A relay to an origin that has published CONTENTS."""
+    with FaultRelay(cluster.start_origin().port) as relay:
+        cluster.publish(CONTENTS, "app/v1")
+        yield relay
+
+
+def start_proxy_and_push(cluster, wan, *options):
+    proxy = cluster.start_proxy(*options, allowed=[wan])
+    post_report(wan, list_reads("app/v1", CONTENTS, TRACED_NAMES), proxy)
+    wait_for_push(cluster, proxy, "/app/v1")
+    return proxy
+
+
+def list_cached_names(proxy):
+    return [name for name in CONTENTS if list_copies(proxy.directory, get_marker(name))]
+
+
+def assert_reads_succeed(cluster, wan, names):
+    mount = cluster.start_mount("--no-prefetch", "--no-trace-reports", sources=[wan])
+    assert all((mount.path / "app/v1" / name).read_bytes() == CONTENTS[name] for name in names)
+
+
+@pytest.mark.sanitizers
+def test_a_push_moves_only_the_traced_files_and_a_purge_erases_them(cluster, wan):
+    proxy = start_proxy_and_push(cluster, wan)
+    wait_until(lambda: list_cached_names(proxy) == TRACED_NAMES, "only the traced files on disk")
+    purge(cluster, "app/v1/lib/5", "--timeout=2m")
+    assert_no_copies([proxy], get_marker("lib/5"))
+    assert_reads_succeed(cluster, wan, CONTENTS.keys() - {"lib/5"})
+
+
+def test_a_push_of_whole_packs_moves_the_other_files_too(cluster, wan):
+    proxy = start_proxy_and_push(cluster, wan, "--whole-packs")
+    wait_until(lambda: list_cached_names(proxy) == list(CONTENTS), "all files on disk")
+
+
+def test_a_worker_has_a_corrupt_range_replaced(cluster, wan):
+    marker = get_marker("lib/5")
+    wan.rewrite = lambda path, status, body: (status, body.replace(marker, marker[::-1]))
+    proxy = start_proxy_and_push(cluster, wan)
+    wait_until(lambda: list_copies(proxy.directory, marker[::-1]), "the corrupt range on disk")
+    wan.rewrite = lambda path, status, body: (status, body)
+    assert_reads_succeed(cluster, wan, TRACED_NAMES)
+    assert proxy.get_metric(REJECTED_PACKS) > 0
+    wait_until(lambda: list_copies(proxy.directory, marker), "the intact pack on disk")
+    proxy.restart()
+    assert_reads_succeed(cluster, wan, TRACED_NAMES)
+    assert proxy.get_metric(REJECTED_PACKS) == 0
