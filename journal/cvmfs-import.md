@@ -16,11 +16,14 @@ tree for each update, and loses the tags. A site that must serve both systems fo
   so changes by other commands are detected, and refused.
 - **Checkpoints are commits to a hidden directory.** Committing finished parts in place would show workers a mixture of two revisions. Uploads without a
   commit do not outlast their session.
+- **A large catalog is committed in parts.** Its files go into a copy of their directories, under names that end with a hash of their objects. Names by
+  hash alone would have scattered each directory over the packs for good, and names by catalog would be useless once the old repository has changed.
+- **The first checkpoints are small.** With a fixed 8 GiB, a tree of 1.5 GiB never resumed. With a fixed 256 MiB, 14 TB would take 55,000 revisions.
+  Later imports keep the full size, because a checkpoint gets no start packs.
 - **Every refusal is by name.** Omitting a device or an external file silently would make the copy differ without notice.
 
 ## Limits
 
-- One catalog is the unit of a checkpoint, so a repository without nested catalogs does not resume.
 - Zenith's revisions only ascend, so a tagged revision that is older than the latest import cannot be added later.
 
 ## Tests
@@ -34,3 +37,34 @@ unset, where Zenith keeps the reference. That repository held no hard links, so 
 |---|---|---|---|
 | All three revisions | 29 s (25 s of CPU) | 44,522 | 2.0 GiB |
 | Again, unchanged | 0.13 s | 4 | 18 MiB |
+
+A second comparison had the hard links and owners, and an interruption. CernVM-FS 2.15 published two conda environments, SciPy and ROOT, in one
+catalog, with a small nested one and five hard-linked names. The import was killed after its third checkpoint and 12,020 requests, and then finished with 38,935
+for a repository of 44,388 objects. On the two mounts, all 61,461 entries with 3.3 GB were equal, also in owner and link count.
+
+## Memory
+
+Two things kept all content resident: the mappings of up to 4 GiB of large files, and glibc's arenas. After the first chunk is freed, glibc raises its threshold
+for `mmap`, and each of 64 download threads then keeps its peak. Mappings are now released after each read, eight large files are kept, and the
+threshold is fixed. The two changes were measured together, in single runs on a loaded machine.
+
+| Peak RSS | Before | After |
+|---|---|---|
+| 12 files of 100 MiB without chunks | 1,973 MiB | 412 MiB |
+| The same in chunks of 8 MiB | 1,230 MiB | 567 MiB |
+| The 3.3 GB above | Not measured | 740 MiB; `publish` of a quarter of it takes 556 |
+
+## Times of the commands
+
+Single runs over loopback, with a load average of 120 to 180 on 32 cores.
+
+| Command | Small input | Large input |
+|---|---|---|
+| `import-cvmfs` | 0.11 s if nothing has changed | 41 s, with 25 s of CPU, for the resumed part above, from Python's HTTP server |
+| `publish` with hard links and attributes | 0.21 s | 3.2 s for 765 MiB that the repository has |
+| `upgrade-format` | Not timed | 0.14 s with 765 MiB |
+| `expire` | 0.17 s for 2 of 5 releases | 0.72 s for 90 of 100 releases of 765 MiB |
+| `publish docker://`, from Debian's docker-registry | 0.32 s; 0.12 s if unchanged | 12 s for 515 MB; 0.08 s if unchanged |
+| `run --report` | 0.02 s for `true` | 2.1 s for a warm import of SciPy, and 2.2 s without the option |
+
+[site-reports.md](site-reports.md) has `sites` and `usage`.

@@ -40,6 +40,7 @@ def test_report_has_only_the_waits_of_the_job_and_its_descendants(mount, tmp_pat
     text = report.read_text()
     assert job.returncode == 3 and "ended with exit code 3" in text
     assert f'"{mount.path}", revision 2:' in text and "/other/file" not in text
+    assert "a revision or tag" not in text
     assert re.search(r's  file content\n.*s  "/app/file"\n', text, re.S)
 
 

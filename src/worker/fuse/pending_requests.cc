@@ -131,10 +131,10 @@ PendingRequests::PendingPtr PendingRequests::AddRequest(size_t slot_index, Reque
 uint64_t PendingRequests::BeginWatchedWait(const Request& request, bool is_queued) {
   const fuse_in_header& header = request.header();
   JobWatches& watches = handler_.GetJobLedger().watches();
-  const uint64_t watch_id = watches.FindWatch(header);
+  // The control commands are those of `zenith run` itself.
+  const uint64_t watch_id = header.opcode == FUSE_IOCTL ? 0 : watches.FindWatch(header);
   if (watch_id == 0) return 0;
-  // The task of an IOCTL may have replied, and its node may be gone.
-  const auto path = header.opcode == FUSE_IOCTL ? "/" : handler_.GetJobPath(request).value_or("/");
+  const std::string path = handler_.GetJobPath(request).value_or("/");
   watches.BeginWait(watch_id, header.unique,
                     is_queued ? SlowJobLog::Cause::kUserLimit : GetWaitCause(header), path);
   return watch_id;

@@ -101,6 +101,10 @@ Status RunJobWithReport(const std::string& report_path, const Pins& pins, Durati
       ToSeconds(selection_time), ToSeconds(GetMonotonicTime() - start_time),
       GetChildCpuSeconds() - first_cpu_seconds, WIFEXITED(wait_status) ? "exit code" : "signal",
       WIFEXITED(wait_status) ? WEXITSTATUS(wait_status) : WTERMSIG(wait_status));
+  if (double load = 0; getloadavg(&load, 1) == 1) {
+    text += fmt::format("the machine's load average was then {:.1f}, with {} cores\n", load,
+                        std::thread::hardware_concurrency());
+  }
   for (const auto& [mount_point, watch] : watches) {
     text += fmt::format("\n{}, revision {}:\n{}", Quote(mount_point), pins.at(mount_point),
                         FetchWaitRecord(mount_point, watch));
