@@ -54,7 +54,7 @@ zenith_add_mutant(Z3_unrecorded_confirmation *UnreadableObjects "dropped a confi
   origin_quorums.cc "record.confirmed_revision = std::max" "std::max"
   origin_machine.cc "state.core.attempted_record.confirmed_revision >= revision" "true")
 zenith_add_mutant(Z4 *WithoutReplicas "dropped a confirmed publish"
-  origin_recovery.cc "if (transition_.record().replica_urls.empty())" "if (false)")
+  origin_recovery.cc "if (transition_.record().replica_urls.empty() &&" "if (false &&")
 # journal/replication-state-machine.md describes these two.
 zenith_add_mutant(lost_acknowledgement *SurvivesTwoOrigins "two trees|confirmed publish"
   origin_recovery.cc "!state_.is_proposal_verified &&" "false &&")
@@ -62,3 +62,5 @@ zenith_add_mutant(lost_proposal *SurvivesTwoOrigins "two trees|confirmed publish
   origin_quorums.cc "|| HasLaterProposal(leader)" "")
 zenith_add_mutant(N4401 *SnapshotLacksTheSuccessor "confirmed publish"
   origin_quorums.cc "if (!MayBeRolledBack(leader, replica))" "if (!IsUnverified(leader, replica))")
+zenith_add_mutant(standby_follows_minority *StandbyIgnores* "adopted a forged revision"
+  origin_standby.cc "responses[quorum - 1]" "responses[0]")

@@ -11,7 +11,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
       - alert: ZenithManifestNotServed
-        expr: zenith_repository_serving == 0
+        expr: zenith_repository_serving == 0 unless zenith_origin_standby == 1
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has not caught up and serves no manifest"}

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cerrno>
+#include <climits>
 
 #include "base/file_descriptor.h"
 #include "base/text.h"
@@ -141,6 +142,12 @@ std::string_view GetProcessStatusField(std::string_view status, std::string_view
   if (position == std::string_view::npos) return {};
   status.remove_prefix(position + prefix.size());
   return status.substr(0, status.find('\n'));
+}
+
+std::string GetHostName() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
 }
 
 }  // namespace zenith

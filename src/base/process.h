@@ -60,4 +60,6 @@ std::vector<std::string_view> SplitProcessStat(std::string_view text);
 // string if it is absent. The first line, which holds the command name, is not searched.
 std::string_view GetProcessStatusField(std::string_view status, std::string_view name);
 
+std::string GetHostName();
+
 }  // namespace zenith

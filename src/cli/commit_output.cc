@@ -22,7 +22,10 @@ void AddOriginTrustOptions(Command& command, OriginTrustOptions& options) {
 Option& AddCommitOptions(Command& command, CommitOptions& options,
                          const std::string& key_description) {
   OriginClientOptions& client = options.client;
-  command.AddOption("ORIGIN_URL", client.url, "Base URL of the origin").SetRequired();
+  command
+      .AddOption("ORIGIN_URL", client.url,
+                 "Base URL of the origin, and those of its standbys after commas")
+      .SetRequired();
   Option& key_option = command.AddOption("--key", options.key_path, key_description);
   AddOriginTrustOptions(command, client.trust);
   command.AddCustomOption("--publish-id", "ID",

@@ -4,6 +4,7 @@
 
 #include "http/url.h"
 #include "origin/key_list_edits.h"
+#include "publish/origin_selector.h"
 #include "replica/status_query.h"
 
 namespace zenith {
@@ -16,7 +17,7 @@ constexpr int kMaxAttemptCount = 20;
 // after its next revision, so a forged status cannot spare later forgeries.
 StatusOr<uint64_t> FetchLastIssuedRevision(const OriginClientOptions& options,
                                            const Manifest& manifest) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string url, NormalizeUrl(options.url));
+  ZENITH_ASSIGN_OR_RETURN(const std::string url, FindCurrentOrigin(options.url));
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   const StatusOr<NodeStatus> status = FetchNodeStatus(*http, url, {}, options.stop_token);
   ZENITH_RETURN_IF_ERROR(AddContext(status.status(), "cannot read the origin's next revision"));

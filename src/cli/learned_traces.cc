@@ -190,7 +190,9 @@ Status DeleteTraces(const DeleteOptions& options) {
 
 void DefineDeleteCommand(Command& command) {
   auto options = std::make_shared<DeleteOptions>();
-  command.AddOption("ORIGIN_URL", options->commit.client.url, "Base URL of the origin")
+  command
+      .AddOption("ORIGIN_URL", options->commit.client.url,
+                 "Base URL of the origin, and those of its standbys after commas")
       .SetRequired();
   command.AddOption("PATH", options->path, "A release, or a directory of releases").SetRequired();
   command.AddOption("--key", options->commit.key_path, "Private key of a publisher of PATH")

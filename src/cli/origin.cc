@@ -12,6 +12,8 @@
 namespace zenith {
 namespace {
 
+constexpr std::chrono::milliseconds kDemotionCheckInterval{200};
+
 struct OriginCommandOptions {
   OriginOptions server;
   PublicKey trusted_root;
@@ -27,9 +29,17 @@ Status RunOrigin(OriginCommandOptions options) {
   // the peak memory on 32 cores and saved no CPU time. See journal/origin-verification.md.
   mallopt(M_ARENA_MAX, 8);
   ZENITH_RETURN_IF_ERROR(PrepareServerProcess());
-  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<OriginServer> server,
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<OriginServer> server,
                           OriginServer::Start(GetRealFileSystem(), options.server));
-  AnnounceUrlAndWait(server->url());
+  AnnounceUrl(server->url());
+  while (!WaitForStopSignal(kDemotionCheckInterval)) {
+    if (!server->IsDemoted()) continue;
+    ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(server->url()));
+    options.server.listen_address.port = url.authority.port;
+    options.server.was_demoted = true;
+    server.reset();
+    ZENITH_ASSIGN_OR_RETURN(server, OriginServer::Start(GetRealFileSystem(), options.server));
+  }
   return OkStatus();
 }
 
@@ -53,6 +63,18 @@ void DefineOriginCommand(Command& command) {
       .SetValueName("FILE");
   command.AddFlag("--allow-unverified-replicas", server.allow_unverified_replicas,
                   "Accept confirmations without a replica's signature, which anybody can forge");
+  command.AddFlag(
+      "--standby", server.is_standby,
+      "Keep a copy while another origin runs, and take over once the replicas have lost it");
+  AddUrlListOption(
+      command, "--upstream", server.upstream_urls,
+      "For a standby: the origin or a mirror, as a source of objects besides the replicas");
+  command.AddOption(
+      "--takeover-timeout", server.takeover_timeout,
+      "For how long the replicas must have lost the origin before a standby takes over");
+  command.AddParsedOption("--url", "URL", server.url, NormalizeUrl,
+                          "Where the replicas follow this server after a takeover (default: "
+                          "--listen, or the host name)");
   AddTrustOption(command, options->trusted_root).description =
       "Public root key, to verify what an empty directory recovers from the replicas";
   AddLifetimeOption(command, server.lifetime_seconds, "that of the current manifest");

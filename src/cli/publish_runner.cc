@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
+#include "catalog/revision_index.h"
 #include "cli/lifetime_option.h"
 #include "cli/mount_arguments.h"
 
@@ -179,6 +180,17 @@ Status CheckNoChangeIsDiscarded(const std::vector<PathChange>& changes) {
   return OkStatus();
 }
 
+// A takeover drops the unconfirmed revisions, of which `revision` may be one. Returns the newest
+// revision up to it, or else `revision`.
+StatusOr<uint64_t> FindSurvivingBase(OriginClient& origin, uint64_t revision) {
+  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          RevisionIndex::Open(reader, origin.base_manifest().revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
+  const auto later = std::ranges::upper_bound(records, revision, {}, &RevisionRecord::revision);
+  return later == records.begin() ? revision : std::prev(later)->revision;
+}
+
 StatusOr<int> AttemptPublish(PublishRunOptions& options,
                              const std::optional<PathChange>& main_change, MonotonicTime start) {
   const PublishOptions& publish = options.publish;
@@ -191,6 +203,12 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   if (!client.purge_revision) client.purge_revision = origin->base_manifest().purge_revision;
   if (!client.start_revision) client.start_revision = origin->base_manifest().revision;
 
+  if (options.first_base_revision) {
+    ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
+                            FindSurvivingBase(*origin, *options.first_base_revision));
+    options.publish.review.base_revision = std::to_string(revision);
+  }
+
   PublishStats stats;
   auto result =
       std::async(std::launch::async, [&] { return PublishChanges(*origin, publish, stats); });
@@ -200,7 +218,9 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   // A second attempt must conflict with what others have committed during the first. A repack reads
   // its source from the new revision instead.
   if (!is_repack && !publish.review.base_revision) {
-    options.publish.review.base_revision = std::to_string(origin->base_manifest().revision);
+    const uint64_t revision = origin->base_manifest().revision;
+    options.publish.review.base_revision = std::to_string(revision);
+    if (origin->HasChangedOrigin()) options.first_base_revision = revision;
   }
   ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, outcome);
 
@@ -305,7 +325,10 @@ StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathCha
   StatusOr<int> result = AttemptPublish(options, main_change, start);
   if (!CanStartOver(options.publish, result.status())) return result;
   fmt::print(stderr, "starting over: {}\n", result.status());
-  return AttemptPublish(options, main_change, start);
+  const bool may_be_applied = absl::IsUnknown(result.status());
+  result = AttemptPublish(options, main_change, start);
+  if (result.ok() || !may_be_applied || absl::IsUnknown(result.status())) return result;
+  return MakeUnknownOutcomeError(result.status(), options.commit.client.publish_id);
 }
 
 }  // namespace zenith

@@ -129,7 +129,10 @@ void DefinePurgeCommand(Command& command) {
   auto options = std::make_shared<PurgeOptions>();
   OriginClientOptions& client = options->commit.client;
   PurgeSelection& selection = options->selection;
-  command.AddOption("ORIGIN_URL", client.url, "Base URL of the origin").SetRequired();
+  command
+      .AddOption("ORIGIN_URL", client.url,
+                 "Base URL of the origin, and those of its standbys after commas")
+      .SetRequired();
   command.AddOption("PATH", selection.paths,
                     "Published files whose content to purge; without any, only report the servers");
   command

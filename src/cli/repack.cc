@@ -9,6 +9,7 @@
 #include "cli/publish_runner.h"
 #include "http/client.h"
 #include "http/protocol.h"
+#include "publish/origin_selector.h"
 #include "worker/job/recorded_job.h"
 
 namespace zenith {
@@ -26,7 +27,7 @@ struct RepackOptions : PublishRunOptions {
 // Workers replay, and successors inherit, only what the origin has learned.
 Status SendReport(const std::string& origin_url, const TraceReport& report) {
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> http, HttpClient::Create());
-  ZENITH_ASSIGN_OR_RETURN(const std::string base_url, NormalizeUrl(origin_url));
+  ZENITH_ASSIGN_OR_RETURN(const std::string base_url, FindCurrentOrigin(origin_url));
   ZENITH_ASSIGN_OR_RETURN(const HttpClientResponse response,
                           http->Send({.method = "POST",
                                       .url = base_url + std::string(kTracesUrlPath),

@@ -21,12 +21,21 @@ Status PrepareServerProcess() {
   return StartThreadShortageMonitor() ? OkStatus() : MakeThreadShortageError();
 }
 
-void AnnounceUrlAndWait(const std::string& url) {
+void AnnounceUrl(const std::string& url) {
   fmt::print("listening on {}\n", url);
   std::fflush(stdout);
+}
+
+bool WaitForStopSignal(std::chrono::milliseconds timeout) {
   const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM});
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
+  const timespec time{timeout.count() / 1000, timeout.count() % 1000 * 1'000'000};
+  return sigtimedwait(&signals, nullptr, &time) > 0;
+}
+
+void AnnounceUrlAndWait(const std::string& url) {
+  AnnounceUrl(url);
+  while (!WaitForStopSignal(std::chrono::hours(1))) {
+  }
 }
 
 }  // namespace zenith

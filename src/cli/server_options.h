@@ -15,6 +15,10 @@ void AddListenOption(Command& command, HostPort& address);
 // shortages. A server calls it before it starts any thread, and then calls AnnounceUrlAndWait.
 Status PrepareServerProcess();
 
+void AnnounceUrl(const std::string& url);
+// Returns false if neither SIGINT nor SIGTERM arrives within `timeout`.
+bool WaitForStopSignal(std::chrono::milliseconds timeout);
+
 // Prints "listening on URL" and returns on SIGINT or SIGTERM.
 void AnnounceUrlAndWait(const std::string& url);
 

@@ -141,6 +141,7 @@ std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> rec
 }
 
 StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) {
+  if (options.client.url.find(',') != std::string::npos) return CollectOnOrigin(options, key);
   ZENITH_ASSIGN_OR_RETURN(const std::string url, NormalizeUrl(options.client.url));
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,

@@ -5,10 +5,12 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/process.h"
 #include "grid/grid_service.h"
 #include "origin/purge/purge_list_restorer.h"
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
+#include "replica/garbage_collector.h"
 #include "replica/record_file.h"
 #include "replica/signed_message.h"
 #include "replica/status_signature.h"
@@ -62,14 +64,44 @@ StatusOr<std::vector<PublicKey>> LoadReplicaKeys(const OriginOptions& options) {
   return keys;
 }
 
+Status CheckStandbyOptions(const OriginOptions& options) {
+  if (options.takeover_timeout < replication::kMinTakeoverTimeout ||
+      options.takeover_timeout > replication::kMaxOriginSilence) {
+    return InvalidArgumentError("--takeover-timeout must be from {}s to {}s",
+                                ToSeconds(replication::kMinTakeoverTimeout),
+                                ToSeconds(replication::kMaxOriginSilence));
+  }
+  if (options.is_standby && options.replica_urls.empty()) {
+    return InvalidArgumentError(
+        "--standby needs the origin's --replica options, because those replicas decide on a "
+        "takeover");
+  }
+  if (options.is_standby && options.force_recovery) {
+    return InvalidArgumentError(
+        "a standby never forces a recovery; remove --standby or --force-recovery");
+  }
+  return OkStatus();
+}
+
+StatusOr<std::string> MakeDefaultUrl(HostPort address, const std::string& server_url) {
+  ZENITH_ASSIGN_OR_RETURN(const Url url, ParseUrl(server_url));
+  address.port = url.authority.port;
+  if (address.host.empty() || address.host == "0.0.0.0" || address.host == "::") {
+    address.host = GetHostName();
+  }
+  return NormalizeUrl(address.ToString());
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_system,
                                                             const OriginOptions& options) {
+  ZENITH_RETURN_IF_ERROR(CheckStandbyOptions(options));
   std::unique_ptr<OriginServer> server(new OriginServer(options));
   ZENITH_RETURN_IF_ERROR(server->OpenRepository(file_system, options));
-  const bool is_intact = IsDirectoryIntact(*server->repository_);
+  const bool is_intact = IsDirectoryIntact(*server->repository_) && !options.was_demoted;
   ZENITH_RETURN_IF_ERROR(server->StartReplication(options));
+  server->StartStandbyCollector();
   server->traces_ = std::make_unique<TraceLearner>(
       *server->repository_, options.trace_lifetime,
       is_intact ? std::vector<std::string>() : options.replica_urls,
@@ -90,6 +122,10 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
       PublishService::Dependencies{*server->repository_, *server->index_, *server->committer_,
                                    *server->replication_, *server->traces_, copy_targets});
   ZENITH_RETURN_IF_ERROR(server->StartHttpServer(options));
+  ZENITH_ASSIGN_OR_RETURN(
+      std::string url, options.url.empty() ? MakeDefaultUrl(options.listen_address, server->url())
+                                           : NormalizeUrl(options.url));
+  server->replication_->SetUrl(std::move(url));
   server->purge_list_thread_ = std::jthread([&self = *server](const std::stop_token& stop_token) {
     CommitDroppedPurgeList(
         *self.repository_, [&] { return self.replication_->CheckReady(); },
@@ -102,6 +138,7 @@ OriginServer::OriginServer(const OriginOptions& options)
     : signing_keys_(options.signing_key_paths) {}
 
 OriginServer::~OriginServer() {
+  stop_source_.request_stop();
   if (replication_ != nullptr) replication_->Stop();
   if (http_server_ == nullptr) return;
   http_server_->Stop();
@@ -144,6 +181,10 @@ Status OriginServer::StartReplication(const OriginOptions& options) {
   replication_options.force_recovery = options.force_recovery;
   replication_options.allow_replica_removal = options.allow_replica_removal;
   replication_options.accepted_revision = options.accepted_revision;
+  replication_options.is_standby = options.is_standby;
+  replication_options.takeover_timeout = options.takeover_timeout;
+  replication_options.was_demoted = options.was_demoted;
+  replication_options.upstream_urls = options.upstream_urls;
   std::promise<Replication*> started;
   committer_ = std::make_unique<Committer>(*repository_, signing_keys_, started.get_future(),
                                            options.lifetime_seconds);
@@ -152,6 +193,18 @@ Status OriginServer::StartReplication(const OriginOptions& options) {
                           Replication::Start(repository_.get(), std::move(replication_options)));
   started.set_value(replication_.get());
   return OkStatus();
+}
+
+// A standby follows the expiry of revisions, but `zenith gc` sweeps only the origin.
+void OriginServer::StartStandbyCollector() {
+  if (!replication_->IsStandby()) return;
+  standby_collector_ = std::make_unique<ReplicaCollector>(
+      repository_.get(), origin_tuning::kStandbyGcInterval, kDefaultGracePeriod,
+      [this] { return replication_->IsStandby() && repository_->GetHead() != nullptr; },
+      [this](const CollectOptions& options) {
+        return CollectGarbage(repository_.get(), options, stop_source_.get_token());
+      },
+      stop_source_.get_token());
 }
 
 Status OriginServer::StartHttpServer(const OriginOptions& options) {
@@ -167,6 +220,8 @@ Status OriginServer::StartHttpServer(const OriginOptions& options) {
                                                                         HttpResponder responder) {
     if (request.method == "POST" && request.path == kPublishUrlPath) {
       handle_publish(std::move(request), std::move(responder));
+    } else if (request.path == kCollectUrlPath && replication_->IsStandby()) {
+      standby_collector_->HandleRequest(request, responder);
     } else if (!traces_->TryHandleRequest(request, responder) &&
                !grid_->TryHandleRequest(request, responder)) {
       replication_->HandleRequest(std::move(request), std::move(responder));
@@ -184,13 +239,10 @@ StatusOr<std::string> OriginServer::SignCopyRequest(std::string_view payload) {
 }
 
 HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
-  static Gauge& index_keys =
-      GetGauge("zenith_origin_index_keys", "Keys in the deduplication index.");
   const uint64_t start_revision =
       ParseUint64(request.headers.Get(kStartRevisionHeader).value_or("")).value_or(UINT64_MAX);
   StatusOr<std::string> reply = publish_service_->HandleRequest(request.body, start_revision);
   const StatusCode code = reply.status().code();
-  index_keys.Set(static_cast<double>(index_->GetKeyCount()));
   GetCounter("zenith_origin_publish_requests_total", "Requests of the publish protocol.",
              {{"result", absl::StatusCodeToString(code)}})
       .Increment();

@@ -9,6 +9,7 @@
 
 #include "http/server.h"
 #include "origin/publish_service.h"
+#include "replica/replica_collector.h"
 
 namespace zenith {
 
@@ -28,6 +29,13 @@ struct OriginOptions {
   bool force_recovery = false;
   bool allow_replica_removal = false;
   std::optional<uint64_t> accepted_revision;
+  bool is_standby = false;
+  Duration takeover_timeout = replication::kDefaultTakeoverTimeout;
+  bool was_demoted = false;
+  std::vector<std::string> upstream_urls;  // Normalized.
+  // Where the replicas reach it after a takeover. Empty: the address on which it
+  // listens, with the machine's name in place of a wildcard.
+  std::string url;
   // Starts even if the key list names none of the signing keys, to receive a list that does.
   bool allow_unlisted_key = false;
   // For new manifests. Unset keeps the lifetime of the current one.
@@ -49,11 +57,16 @@ class OriginServer {
 
   std::string url() const { return http_server_->url(); }
 
+  // Whether a standby has replaced this origin. A new server with `was_demoted` should then replace
+  // this one, whose sessions and caches may name revisions that are lost.
+  bool IsDemoted() const { return replication_->IsDemoted(); }
+
  private:
   explicit OriginServer(const OriginOptions& options);
 
   Status OpenRepository(FileSystem& file_system, const OriginOptions& options);
   Status StartReplication(const OriginOptions& options);
+  void StartStandbyCollector();
   Status StartHttpServer(const OriginOptions& options);
   StatusOr<std::string> SignCopyRequest(std::string_view payload);
   HttpResponse HandlePublishRequest(const HttpRequest& request);
@@ -64,6 +77,8 @@ class OriginServer {
   std::unique_ptr<ContentIndex> index_;
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Replication> replication_;
+  std::stop_source stop_source_;
+  std::unique_ptr<ReplicaCollector> standby_collector_;
   std::unique_ptr<TraceLearner> traces_;
   std::unique_ptr<GridService> grid_;
   std::unique_ptr<HttpClient> http_client_;

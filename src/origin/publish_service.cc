@@ -1,5 +1,7 @@
 #include "origin/publish_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/logging.h"
@@ -25,6 +27,12 @@ constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
 constexpr uint64_t kIdleCatalogCacheBytes = 4 * kMiB;
 constexpr size_t kQueryHashesPerTask = 1024;
 
+void RecordIndexKeyCount(const ContentIndex& index) {
+  static Gauge& index_keys =
+      GetGauge("zenith_origin_index_keys", "Keys in the deduplication index.");
+  index_keys.Set(static_cast<double>(index.GetKeyCount()));
+}
+
 }  // namespace
 
 PublishService::PublishService(const Dependencies& dependencies)
@@ -36,6 +44,7 @@ PublishService::PublishService(const Dependencies& dependencies)
 
 StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
                                                     uint64_t start_revision) {
+  const absl::Cleanup record_key_count = [this] { RecordIndexKeyCount(storage_.index); };
   ZENITH_ASSIGN_OR_RETURN(const SignedPublishRequest signed_request, DecodePublishRequest(body));
   const PublishRequest& request = signed_request.request;
   ZENITH_RETURN_IF_ERROR(dependencies_.replication.CheckReady());
@@ -299,7 +308,14 @@ StatusOr<std::string> PublishService::DeleteTraces(const PublishSession& session
 }
 
 void PublishService::CatchUpIndex(const std::stop_token& stop_token) {
-  while (!dependencies_.replication.CheckReady().ok()) {
+  for (ObjectRef indexed; !dependencies_.replication.CheckReady().ok();) {
+    const auto head = dependencies_.repository.GetHead();
+    if (head != nullptr && dependencies_.replication.IsStandby() &&
+        std::exchange(indexed, head->manifest.revision_index) != head->manifest.revision_index) {
+      RebuildIndex(storage_, indexed, stop_token);
+      reader_.cache()->Trim(kIdleCatalogCacheBytes);
+      RecordIndexKeyCount(storage_.index);
+    }
     if (!SleepUnlessStopped(kRecoveryPollInterval, stop_token)) return;
   }
   const Manifest manifest = dependencies_.repository.GetHead()->manifest;

@@ -21,7 +21,11 @@ using namespace origin_tuning;
 using replication::OriginPhase;
 using replication::OriginState;
 
-void UpdateGauges(const replication::LeaderState& leader) {
+void UpdateGauges(const OriginState& state) {
+  static Gauge& standby =
+      GetGauge("zenith_origin_standby", "1 for a standby that could take over.");
+  standby.Set(state.is_in_sync ? 1 : 0);
+  const replication::LeaderState& leader = state.leader;
   if (leader.replicas.empty()) return;
   GetGauge("zenith_origin_confirmed_revision", "The highest revision that enough replicas serve.")
       .Set(static_cast<double>(leader.confirmed_revision.value_or(0)));
@@ -69,6 +73,12 @@ class ReplicationImpl final : public Replication {
   }
 
   Status CheckReady() const override { return machine_.Read(replication::CheckReady); }
+
+  bool IsStandby() const override { return machine_.Read(std::mem_fn(&OriginState::is_standby)); }
+  bool IsDemoted() const override { return machine_.Read(std::mem_fn(&OriginState::is_demoted)); }
+  void SetUrl(std::string url) override {
+    machine_.Dispatch(replication::ListeningStarted{std::move(url)});
+  }
 
   StatusOr<uint64_t> AllocateRevision() override {
     StatusOr<uint64_t> revision;
@@ -170,7 +180,7 @@ class ReplicationImpl final : public Replication {
 
   void HandleChange() {
     const bool has_become_ready = machine_.Read([&](const OriginState& state) {
-      UpdateGauges(state.leader);
+      UpdateGauges(state);
       const bool is_ready = replication::CheckReady(state).ok();
       return !was_ready_.exchange(is_ready) && is_ready;
     });
@@ -205,7 +215,9 @@ class ReplicationImpl final : public Replication {
   }
 
   StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& action) {
-    StatusRequest request{.timeout = action.timeout, .replica_keys = options_.replica_keys};
+    StatusRequest request{.timeout = action.timeout,
+                          .replica_keys = options_.replica_keys,
+                          .heartbeat_epoch_id = action.heartbeat_epoch_id};
     if (action.offer) {
       ZENITH_ASSIGN_OR_RETURN(request.epoch_offer, SignOffer(*action.offer));
     }
@@ -240,8 +252,8 @@ class ReplicationImpl final : public Replication {
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   MachineDriver<OriginState> machine_;
   ObjectRepairer repairer_{&repository_.objects(), http_.get(),
-                           [this] { return options_.replica_urls; }, /*is_origin=*/true,
-                           stop_token_};
+                           [this] { return options_.replica_urls; },
+                           /*is_origin=*/[this] { return !IsStandby(); }, stop_token_};
   RepositoryService service_{
       &repository_,
       &repairer_,
@@ -254,6 +266,7 @@ class ReplicationImpl final : public Replication {
   Synchronizer synchronizer_{&repository_,
                              {.trusted_root = options_.trusted_root,
                               .own_signing_keys = ListPublicKeys(),
+                              .extra_source_urls = options_.upstream_urls,
                               .stop_token = stop_token_,
                               .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
   Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};
@@ -285,6 +298,9 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
       .has_replica_key = !options.replica_keys.empty(),
       .allows_unverified_replicas = options.allow_unverified_replicas,
       .accepted_revision = options.accepted_revision,
+      .is_standby = options.is_standby,
+      .takeover_timeout = options.takeover_timeout,
+      .was_demoted = options.was_demoted,
       .is_restored_copy = repository->IsRestoredCopy(),
       .has_never_run = HasNeverRun(*repository),
       // Fits the integers of every JSON reader.

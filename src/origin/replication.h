@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "http/server.h"
 #include "replica/repository.h"
+#include "replication/tuning.h"
 
 namespace zenith {
 
@@ -44,6 +45,14 @@ struct ReplicationOptions {
   // --accept-recovered: the operator has reviewed the recovered revisions up to this one.
   std::optional<uint64_t> accepted_revision;
 
+  // --standby, --takeover-timeout and the restart after a demotion. See OriginConfig.
+  bool is_standby = false;
+  Duration takeover_timeout = replication::kDefaultTakeoverTimeout;
+  bool was_demoted = false;
+
+  // --upstream: other sources of objects.
+  std::vector<std::string> upstream_urls;
+
   // Commits a revision that changes nothing, under the origin's commit lock. Called on a thread of
   // Replication, to supersede unconfirmed revisions that an earlier origin may have left behind.
   std::function<Status()> commit_empty_revision;
@@ -67,6 +76,13 @@ class Replication {
   // Unavailable, with the reason, until recovery has finished; kFailedPrecondition if the origin
   // needs StoreNextRevision. Never blocks.
   virtual Status CheckReady() const = 0;
+
+  // Whether it follows another origin, or is still taking over.
+  virtual bool IsStandby() const = 0;
+  // Whether a standby has replaced it. It then does nothing more.
+  virtual bool IsDemoted() const = 0;
+  // Tells the replicas where to follow this origin after a takeover.
+  virtual void SetUrl(std::string url) = 0;
 
   // Returns the number for the next manifest: the same until Commit has stored it. Unavailable
   // while recovering, or if the reserved numbers have run out because the replicas are unreachable.

@@ -48,6 +48,7 @@ inline constexpr Duration kEpochExtensionTimeout = 3000ms;
 inline constexpr std::chrono::milliseconds kTimestampIssueInterval{1'000};
 // A crash of the origin delays the expiry of revisions by up to this long, besides the downtime.
 inline constexpr std::chrono::milliseconds kHeadAgeStoreInterval{60'000};
+inline constexpr Duration kStandbyGcInterval = 24h;
 
 // Copying uploads to the replicas. journal/upload-copies.md has the measurements.
 

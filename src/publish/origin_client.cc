@@ -10,6 +10,7 @@
 #include "http/protocol.h"
 #include "http/url.h"
 #include "publish/applied_record.h"
+#include "publish/origin_selector.h"
 #include "publish/tuning.h"
 
 namespace zenith {
@@ -24,6 +25,8 @@ using std::chrono::milliseconds;
 // Below the default limit of nginx. A reverse proxy cannot sign its refusal of a large request, so
 // that would leave the outcome of a commit unknown.
 constexpr uint64_t kMaxCommitObjectBytes = 960 * kKiB;
+
+constexpr char kTakeoverPayload[] = "zenith/takeover";
 
 // True unless `code` proves that the request had no effect. The origin refuses a request that the
 // HTTP library has sent twice with kUnavailable, after it has executed the first copy.
@@ -48,13 +51,15 @@ size_t CountObjectsThatFit(std::span<const UploadObject> objects) {
 
 class HttpOriginClient final : public OriginClient {
  public:
-  HttpOriginClient(OriginClientOptions options, PrivateKey key, std::unique_ptr<HttpClient> http)
+  HttpOriginClient(OriginClientOptions options, PrivateKey key, std::unique_ptr<HttpClient> http,
+                   std::unique_ptr<OriginSelector> origins)
       : options_(std::move(options)),
         publish_id_(options_.publish_id.empty() ? EncodeHex(GenerateRandomBytes(16))
                                                 : options_.publish_id),
         key_(std::move(key)),
         http_(std::move(http)),
-        authenticator_(options_.trust, options_.url, key_.public_key()) {}
+        origins_(std::move(origins)),
+        authenticator_(options_.trust, origins_->first_url(), key_.public_key()) {}
 
   ~HttpOriginClient() override { EndSession(); }
 
@@ -64,6 +69,7 @@ class HttpOriginClient final : public OriginClient {
 
   const std::string& publish_id() const override { return publish_id_; }
   PublicKey GetSigner() const override { return key_.public_key(); }
+  bool HasChangedOrigin() const override { return GetUrl() != first_selected_url_; }
   const Manifest& base_manifest() const override { return base_manifest_; }
 
   StatusOr<Manifest> FetchCurrentManifest() override {
@@ -74,16 +80,15 @@ class HttpOriginClient final : public OriginClient {
 
   StatusOr<std::string> GetObject(const ObjectRef& object) override {
     HttpClientRequest request;
-    request.url = options_.url + MakeObjectUrlPath(object.hash);
+    request.url = MakeObjectUrlPath(object.hash);
     request.max_response_bytes = object.size;
     std::string bytes;
     ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
-      ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
-                              http_->Send(request, options_.stop_token));
-      ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+      ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, SendToOrigin(request));
+      ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), GetUrl() + request.url));
       bytes = std::move(response.body);
       const Status status = VerifyObject(object, bytes);
-      return status.ok() ? status : UnavailableError("{}: {}", request.url, status);
+      return status.ok() ? status : UnavailableError("{}{}: {}", GetUrl(), request.url, status);
     }));
     return bytes;
   }
@@ -91,21 +96,21 @@ class HttpOriginClient final : public OriginClient {
   StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
                                        uint64_t size) override {
     HttpClientRequest request;
-    request.url = options_.url + MakeObjectUrlPath(object.hash);
+    request.url = MakeObjectUrlPath(object.hash);
     request.range = {offset, size};
     request.max_response_bytes = object.size;
     std::string bytes;
     ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
-      ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
-                              http_->Send(request, options_.stop_token));
-      ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+      ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, SendToOrigin(request));
+      ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), GetUrl() + request.url));
       bytes = std::move(response.body);
       return OkStatus();
     }));
     if (bytes.size() == size) return bytes;
     // A reverse proxy may ignore the range.
     if (bytes.size() == object.size) return bytes.substr(offset, size);
-    return DataLossError("{}: received {} bytes, expected {}", request.url, bytes.size(), size);
+    return DataLossError("{}{}: received {} bytes, expected {}", GetUrl(), request.url,
+                         bytes.size(), size);
   }
 
   StatusOr<std::string> GetTraceIndex() override { return GetDocument(kTracesUrlPath); }
@@ -170,10 +175,9 @@ class HttpOriginClient final : public OriginClient {
       return AddContext(
           status, "the origin needs an upgrade for transactions and --message, or for --move-back");
     }
-    if (!status.ok()) {
-      return progress.may_be_applied ? MakeUnknownOutcomeError(status, publish_id_) : status;
-    }
-    WaitForConfirmation(progress);
+    if (!status.ok()) return MakeCommitError(status, progress.may_be_applied);
+    status = WaitForConfirmation(progress);
+    if (IsRefusedAfterTakeover(status)) return MakeCommitError(status, /*may_be_applied=*/true);
     if (!new_key_list.empty() && progress.reply.state == State::kConfirmed &&
         !progress.reply.needs_comparison) {
       const MutexLock lock(mutex_);
@@ -195,7 +199,7 @@ class HttpOriginClient final : public OriginClient {
         const std::string text,
         Call(RequestType::kGetHeadAge, std::to_string(base_manifest_.revision), {}));
     if (const std::optional<uint64_t> age_ms = ParseUint64(text)) return *age_ms;
-    return DataLossError("the head age that {} reports is not a number", options_.url);
+    return DataLossError("the head age that {} reports is not a number", GetUrl());
   }
 
   StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) override {
@@ -223,6 +227,29 @@ class HttpOriginClient final : public OriginClient {
     CommitReply reply;                 // The most advanced answer so far.
   };
 
+  std::string GetUrl() const { return origins_->GetSelection().url; }
+
+  // `request.url` is a path. A new origin refuses the session, which then begins again.
+  StatusOr<HttpClientResponse> SendToOrigin(HttpClientRequest request) {
+    const auto [url, stop_token] = origins_->GetSelection();
+    request.url.insert(0, url);
+    StatusOr<HttpClientResponse> response = http_->Send(std::move(request), stop_token);
+    if (absl::IsCancelled(response.status()) && !options_.stop_token.stop_requested()) {
+      return UnavailableError("another origin has replaced {}", url);
+    }
+    return response;
+  }
+
+  bool IsRefusedAfterTakeover(const Status& error) const {
+    return (absl::IsNotFound(error) || absl::IsAborted(error)) && HasChangedOrigin();
+  }
+
+  Status MakeCommitError(const Status& cause, bool may_be_applied) const {
+    Status error = may_be_applied ? MakeUnknownOutcomeError(cause, publish_id_) : cause;
+    if (IsRefusedAfterTakeover(cause)) error.SetPayload(kTakeoverPayload, absl::Cord());
+    return error;
+  }
+
   // Calls `attempt` until it succeeds, fails permanently, or has failed for `timeout`.
   Status Retry(Duration timeout, const std::function<Status()>& attempt) {
     std::optional<MonotonicTime> first_failure_time;
@@ -249,7 +276,7 @@ class HttpOriginClient final : public OriginClient {
                                  {objects.begin(), objects.end()}};
     HttpClientRequest http_request;
     http_request.method = "POST";
-    http_request.url = options_.url + std::string(kPublishUrlPath);
+    http_request.url = std::string(kPublishUrlPath);
     http_request.body = EncodePublishRequest(request, key_);
     http_request.stall_timeout = kOriginStallTimeout;
     return http_request;
@@ -260,22 +287,22 @@ class HttpOriginClient final : public OriginClient {
                                     uint64_t request_bytes) const {
     if (response.status / 100 == 2 || response.headers.Contains(kResponseChecksumHeader)) {
       return UnavailableError("the response of {} (HTTP {}) is corrupt, or that is not an origin",
-                              options_.url, response.status);
+                              GetUrl(), response.status);
     }
     if (response.status == 413) {
       return FailedPreconditionError(
           "{} refused a request body of {} (HTTP 413); a reverse proxy before the origin must "
           "accept {} (client_max_body_size in nginx)",
-          options_.url, FormatByteSize(request_bytes), FormatByteSize(kMaxPublishRequestBytes));
+          GetUrl(), FormatByteSize(request_bytes), FormatByteSize(kMaxPublishRequestBytes));
     }
     // A static web server answers a POST with 405 or 501.
     if (!has_responded_ && (response.status / 100 == 4 || response.status == 501)) {
       return FailedPreconditionError(
           "{} is not an origin (HTTP {}); replicas, proxies and web servers accept no changes",
-          options_.url, response.status);
+          GetUrl(), response.status);
     }
     return UnavailableError("a proxy or web server at {} answered HTTP {} in place of the origin",
-                            options_.url, response.status);
+                            GetUrl(), response.status);
   }
 
   // Posts a PublishRequest and checks the checksum, but not the `signatures`, which it fills in.
@@ -284,8 +311,7 @@ class HttpOriginClient final : public OriginClient {
     const std::string identity = request.body.substr(0, kRequestIdentityBytes);
     const uint64_t request_bytes = request.body.size();
     signatures.request_hash = ComputeRequestHash(request.body);
-    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response,
-                            http_->Send(std::move(request), options_.stop_token));
+    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, SendToOrigin(std::move(request)));
     signatures.checksum =
         ComputeResponseChecksum(identity, response.ToStatus().code(), response.body);
     signatures.header = response.headers.Get(kResponseSignatureHeader).value_or("");
@@ -302,7 +328,7 @@ class HttpOriginClient final : public OriginClient {
     if (!keys.empty() && !signatures.IsSignedByAny(keys)) {
       // The origin may have restarted with a newer key, which a new session learns.
       return Status(kUnknownSessionCode,
-                    fmt::format("the response of {} lacks the origin's signature", options_.url));
+                    fmt::format("the response of {} lacks the origin's signature", GetUrl()));
     }
     return ExtractReply(std::move(response), was_refused);
   }
@@ -335,7 +361,7 @@ class HttpOriginClient final : public OriginClient {
     ZENITH_ASSIGN_OR_RETURN(Manifest manifest, DecodeManifest(reply.manifest));
     const bool is_first_session = base_manifest_.repository_name.empty();
     if (!is_first_session && manifest.repository_name != base_manifest_.repository_name) {
-      return FailedPreconditionError("{} now serves repository {} instead of {}", options_.url,
+      return FailedPreconditionError("{} now serves repository {} instead of {}", GetUrl(),
                                      manifest.repository_name, base_manifest_.repository_name);
     }
     const auto load_key_list = [this](const ObjectRef& object) {
@@ -351,10 +377,10 @@ class HttpOriginClient final : public OriginClient {
   }
 
   StatusOr<std::string> GetDocument(std::string_view url_path) {
-    const HttpClientRequest request{.url = options_.url + std::string(url_path),
+    const HttpClientRequest request{.url = std::string(url_path),
                                     .max_response_bytes = kMaxTraceMessageBytes};
-    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, http_->Send(request, options_.stop_token));
-    ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), request.url));
+    ZENITH_ASSIGN_OR_RETURN(HttpClientResponse response, SendToOrigin(request));
+    ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), GetUrl() + request.url));
     return std::move(response.body);
   }
 
@@ -387,6 +413,7 @@ class HttpOriginClient final : public OriginClient {
     if (session_id_.empty()) return;
     HttpClientRequest request =
         MakeHttpRequest(RequestType::kAbort, std::exchange(session_id_, ""), "", {});
+    request.url.insert(0, GetUrl());
     request.total_timeout = kAbortTimeout;
     http_->Send(std::move(request)).IgnoreError();  // The session also expires by itself.
   }
@@ -415,7 +442,7 @@ class HttpOriginClient final : public OriginClient {
     ZENITH_ASSIGN_OR_RETURN(QueryReply reply, DecodeQueryReply(bytes));
     if (reply.copies.size() != query.content_hashes.size() ||
         reply.has_object.size() != query.objects.size()) {
-      return DataLossError("the query reply of {} has the wrong number of answers", options_.url);
+      return DataLossError("the query reply of {} has the wrong number of answers", GetUrl());
     }
     return reply;
   }
@@ -461,7 +488,7 @@ class HttpOriginClient final : public OriginClient {
   }
 
   // Repeats the commit, which is idempotent, until it is confirmed or the timeout expires.
-  void WaitForConfirmation(CommitProgress& progress) {
+  Status WaitForConfirmation(CommitProgress& progress) {
     const MonotonicTime now = GetMonotonicTime();
     const MonotonicTime deadline =
         now + options_.confirm_timeout.value_or(kBaseConfirmTimeout + (now - begin_time_));
@@ -471,14 +498,17 @@ class HttpOriginClient final : public OriginClient {
     };
     while (progress.reply.state == State::kCommitted && GetMonotonicTime() < deadline) {
       const auto attempt = [&] { return SendCommit(progress, get_remaining_time()); };
-      if (!Retry(get_remaining_time(), attempt).ok()) return;
+      ZENITH_RETURN_IF_ERROR(Retry(get_remaining_time(), attempt));
     }
+    return OkStatus();
   }
 
   const OriginClientOptions options_;
   const std::string publish_id_;
   const PrivateKey key_;
   const std::unique_ptr<HttpClient> http_;
+  const std::unique_ptr<OriginSelector> origins_;
+  const std::string first_selected_url_ = GetUrl();
   const MonotonicTime begin_time_ = GetMonotonicTime();
   Manifest base_manifest_;  // Constant after Connect.
   std::atomic<uint64_t> next_sequence_number_ = 0;
@@ -493,6 +523,10 @@ class HttpOriginClient final : public OriginClient {
 
 }  // namespace
 
+bool IsLostInTakeover(const Status& error) {
+  return error.GetPayload(kTakeoverPayload).has_value();
+}
+
 Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id) {
   // The origin's statement holds only for the last attempt.
   const std::string_view message = GetMessage(cause);
@@ -504,10 +538,11 @@ Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id)
 
 StatusOr<std::unique_ptr<OriginClient>> OriginClient::Begin(OriginClientOptions options,
                                                             const PrivateKey& key) {
-  ZENITH_ASSIGN_OR_RETURN(options.url, NormalizeUrl(options.url));
+  ZENITH_ASSIGN_OR_RETURN(auto origins, OriginSelector::Create(options.url, options.stop_token));
   if (!options.publish_id.empty()) ZENITH_RETURN_IF_ERROR(ValidatePublishId(options.publish_id));
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::Create());
-  auto client = std::make_unique<HttpOriginClient>(std::move(options), key, std::move(http));
+  auto client = std::make_unique<HttpOriginClient>(std::move(options), key, std::move(http),
+                                                   std::move(origins));
   ZENITH_RETURN_IF_ERROR(client->Connect());
   return client;
 }

@@ -21,7 +21,7 @@
 namespace zenith {
 
 struct OriginClientOptions {
-  std::string url;
+  std::string url;  // Or several, separated by commas: an origin and its standbys.
   // Names this change. The origin applies each id once. Empty: a random one.
   std::string publish_id;
   // The paths that will be written, so that an out-of-scope path fails before any work.
@@ -45,7 +45,7 @@ struct OriginClientOptions {
 
 // One publish. Every object that it uploads or learns of is protected from garbage collection until
 // it commits or is destroyed. Calls block, retry transient errors, and continue across a restart of
-// the origin. Thread-safe.
+// the origin or a takeover. Thread-safe.
 class OriginClient {
  public:
   // Takes one round trip, and one for each key list that is not recorded. Fails with
@@ -59,6 +59,8 @@ class OriginClient {
 
   virtual const std::string& publish_id() const = 0;
   virtual PublicKey GetSigner() const = 0;
+  // Whether it has moved to another of its URLs, as after a takeover.
+  virtual bool HasChangedOrigin() const { return false; }
 
   // The origin's manifest at the time of Begin.
   virtual const Manifest& base_manifest() const = 0;
@@ -113,6 +115,10 @@ class OriginClient {
   // Deletes learned traces, and returns their number. Needs a key that may write `message.path`.
   virtual StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) = 0;
 };
+
+// Whether `error` is that of a commit whose uploads or base revision only a replaced origin had.
+// The command may then start over with the same publish id.
+bool IsLostInTakeover(const Status& error);
 
 // Returns the kUnknown error of a commit with `publish_id` whose outcome `cause` has hidden.
 Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id);

@@ -358,7 +358,8 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
 }
 
 bool CanStartOver(const PublishOptions& options, const Status& error) {
-  return absl::IsNotFound(error) && std::ranges::all_of(options.changes, [](const auto& change) {
+  return (absl::IsNotFound(error) || IsLostInTakeover(error)) &&
+         std::ranges::all_of(options.changes, [](const auto& change) {
            if (!change.HasSource() || change.open_source) return true;
            struct stat attributes {};
            return change.source != "-" && stat(change.source.c_str(), &attributes) == 0 &&

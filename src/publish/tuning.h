@@ -87,6 +87,11 @@ inline constexpr Duration kFirstContactTimeout = 5s;
 // A busy origin may be slow to respond. An abort is optional, since the origin expires sessions.
 inline constexpr std::chrono::milliseconds kOriginStallTimeout{60'000};
 inline constexpr std::chrono::milliseconds kAbortTimeout{2'000};
+// With several origin URLs, a command polls the status of each. After the first that accepts
+// publishes, it waits only briefly for the others.
+inline constexpr Duration kOriginStatusInterval = 500ms;
+inline constexpr std::chrono::milliseconds kOriginStatusTimeout{3'000};
+inline constexpr Duration kLateOriginStatusTimeout = 200ms;
 // The backoff while the origin is unavailable.
 inline constexpr std::chrono::milliseconds kFirstOriginRetryDelay{10};
 inline constexpr std::chrono::milliseconds kMaxOriginRetryDelay{500};

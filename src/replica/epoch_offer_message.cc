@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "http/url.h"
 #include "replica/signed_message.h"
 #include "replica/verified_head.h"
 #include "replication/json_decoding.h"
@@ -122,6 +123,7 @@ StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repo
   nlohmann::json payload = EncodeRecord(offer);
   payload["admitted_instance"] = offer.admitted_instance;
   if (!offer.replica_names.empty()) payload["replica_names"] = offer.replica_names;
+  if (!offer.origin_url.empty()) payload["origin_url"] = offer.origin_url;
   payload["manifest"] = head->text;
   AddRepositoryIdentity(head->identity, payload);
   ZENITH_ASSIGN_OR_RETURN(payload["key_lists"],
@@ -148,6 +150,10 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
     if (!offer.repository) offer.repository = RepositoryIdentity{manifest.repository_name};
     offer.admitted_instance = payload.at("admitted_instance").get<std::string>();
     offer.replica_names = payload.value("replica_names", ReplicaNames());
+    if (payload.contains("origin_url")) {
+      ZENITH_ASSIGN_OR_RETURN(offer.origin_url,
+                              NormalizeUrl(payload.at("origin_url").get<std::string>()));
+    }
     return offer;
   };
   return DecodeJson<EpochOffer>("epoch offer", envelope.payload, verify, kMaxOfferValueCount);

@@ -107,7 +107,7 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
   // A source that does not answer disproves nothing that an earlier attempt has established.
   if (absl::IsNotFound(error) || is_irreparable) {
     objects_.SetDenied(hash, true);
-    objects_.SetIrreparable(hash, is_origin_ || is_irreparable);
+    objects_.SetIrreparable(hash, is_origin_() || is_irreparable);
   } else if (list_fallback_urls_) {
     for (const std::string& url : ListSourcesInOrder(list_fallback_urls_)) {
       StatusOr<std::string> bytes =

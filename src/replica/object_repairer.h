@@ -35,17 +35,17 @@ class ObjectRepairer {
   using SourceLister = std::function<std::vector<std::string>()>;
   using Callback = std::function<void(const StatusOr<HttpBody>&)>;
 
-  // With `is_origin`, the sources are all confirming replicas. While a source fails, a repair
+  // While `is_origin`, the sources are all confirming replicas. While a source fails, a repair
   // also tries `list_fallback_urls`. These may be unreachable for good, so their errors are
   // ignored. Request a stop through `stop_token` before destroying this.
   ObjectRepairer(ObjectStore* objects, HttpClient* http, SourceLister list_source_urls,
-                 bool is_origin, std::stop_token stop_token,
+                 std::function<bool()> is_origin, std::stop_token stop_token,
                  SourceLister list_fallback_urls = nullptr)
       : objects_(*objects),
         http_(*http),
         list_source_urls_(std::move(list_source_urls)),
         list_fallback_urls_(std::move(list_fallback_urls)),
-        is_origin_(is_origin),
+        is_origin_(std::move(is_origin)),
         stop_token_(std::move(stop_token)) {}
 
   // Durably stores a verified copy. Returns kNotFound only if every source denies having one.
@@ -94,7 +94,7 @@ class ObjectRepairer {
   HttpClient& http_;
   const SourceLister list_source_urls_;
   const SourceLister list_fallback_urls_;
-  const bool is_origin_;
+  const std::function<bool()> is_origin_;
   const std::stop_token stop_token_;
   std::atomic<bool> has_unexplained_absence_ = false;
   std::atomic<bool> is_startup_check_finished_ = false;

@@ -1,15 +1,13 @@
 #include "replica/replica_server.h"
 
-#include <unistd.h>
-
 #include <atomic>
-#include <climits>
 #include <filesystem>
 #include <thread>
 
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "base/process.h"
 #include "grid/site_relay.h"
 #include "replica/copy_service.h"
 #include "replica/epoch_offer_message.h"
@@ -31,11 +29,9 @@ using replication::ReplicaState;
 
 // The directory's path takes the place of port 0, which differs at each start.
 std::string MakeDefaultName(const ReplicaOptions& options) {
-  std::array<char, HOST_NAME_MAX + 1> host_name{};
-  gethostname(host_name.data(), HOST_NAME_MAX);
   std::error_code error;
   const uint16_t port = options.listen_address.port;
-  return fmt::format("{}:{}", host_name.data(),
+  return fmt::format("{}:{}", GetHostName(),
                      port != 0 ? std::to_string(port)
                                : std::filesystem::canonical(options.directory, error).string());
 }
@@ -101,10 +97,12 @@ class ReplicaServerImpl final : public ReplicaServer {
   // A confirming replica keeps its configured upstreams instead of following the published
   // replicas.
   void UpdateUpstreams() {
-    upstreams_.Update(options_.follows_published_replicas &&
-                      machine_.Read([](const ReplicaState& state) {
-                        return state.core.record.role == replication::Role::kMirror;
-                      }));
+    const auto [is_mirror, origin_url] = machine_.Read([](const ReplicaState& state) {
+      return std::pair(state.core.record.role == replication::Role::kMirror,
+                       state.core.record.origin_url);
+    });
+    upstreams_.Update(options_.follows_published_replicas && is_mirror,
+                      is_mirror ? "" : origin_url);
     follower_.StartNewUpstreams();
     traces_.StartNewUpstreams();
   }
@@ -141,6 +139,10 @@ class ReplicaServerImpl final : public ReplicaServer {
   }
 
   void HandleRequest(HttpRequest request, HttpResponder responder) {
+    if (const auto epoch_id =
+            ParseUint64(request.GetQueryParameter(kHeartbeatParameter).value_or(""))) {
+      machine_.Dispatch(replication::HeartbeatReceived{*epoch_id});
+    }
     if (traces_.TryHandleRequest(request, responder)) return;
     if (IsSitesUrlPath(request.path)) {
       return site_relay_.ForwardRequest(request, request.path, follower_.GetProgress().origin_url,
@@ -181,7 +183,10 @@ class ReplicaServerImpl final : public ReplicaServer {
   }
 
   void AddStatus(NodeStatus& status) const {
-    machine_.Read([&](const ReplicaState& state) { replication::AddStatus(state, status); });
+    machine_.Read([&](const ReplicaState& state) {
+      replication::AddStatus(state, status);
+      status.origin_silence = GetOriginSilence(state, GetMonotonicTime());
+    });
     if (status.is_serving) status.error = GetMessage(service_.CheckHeadIsComplete());
     status.missing_object = synchronizer_.GetMissingObject();
     FollowerProgress progress = follower_.GetProgress();
@@ -264,7 +269,8 @@ class ReplicaServerImpl final : public ReplicaServer {
         .urls = upstreams_.ListUrls(),
         .has_tried_every_upstream = progress.has_tried_every_upstream,
         .has_reached_origin = progress.has_reached_origin,
-        .has_reached_copy = progress.has_reached_copy};
+        .has_reached_copy = progress.has_reached_copy,
+        .is_origin_unreachable = progress.is_origin_unreachable};
     for (const PeerStatus& upstream : progress.upstreams) {
       if (upstream.error.empty()) polled.working_urls.push_back(upstream.url);
     }
@@ -387,9 +393,12 @@ class ReplicaServerImpl final : public ReplicaServer {
        .stop_token = stop_token_,
        .on_head_changed = [this] { HandleNewHead(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairBeforeAdoption, this)}};
-  ObjectRepairer repairer_{
-      &repository_->objects(), http_.get(), [this] { return ListSourceUrls(); },
-      /*is_origin=*/false,     stop_token_, [this] { return ListFallbackUrls(); }};
+  ObjectRepairer repairer_{&repository_->objects(),
+                           http_.get(),
+                           [this] { return ListSourceUrls(); },
+                           /*is_origin=*/[] { return false; },
+                           stop_token_,
+                           [this] { return ListFallbackUrls(); }};
   RepositoryService service_{repository_.get(),
                              &repairer_,
                              kReplicaRole,

@@ -18,6 +18,9 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
   if (const std::optional<LongPoll>& poll = request.long_poll) {
     result.url += fmt::format("&after={}&wait={}", poll->after_revision, poll->wait.count());
   }
+  if (request.heartbeat_epoch_id) {
+    result.url += fmt::format("&{}={}", kHeartbeatParameter, *request.heartbeat_epoch_id);
+  }
   result.body = request.epoch_offer;
   result.max_response_bytes = kMiB;
   result.connect_timeout = replica_tuning::kStatusConnectTimeout;

@@ -66,8 +66,12 @@ FetcherOptions MakeBulkFetcherOptions(std::vector<std::string> urls, int paralle
 
 Status Synchronizer::SelectSources(const std::vector<std::string>& source_urls) {
   if (fetcher_ != nullptr && source_urls == source_urls_) return OkStatus();
+  std::vector<std::string> urls = source_urls;
+  for (const std::string& url : options_.extra_source_urls) {
+    if (std::ranges::count(urls, url) == 0) urls.push_back(url);
+  }
   ZENITH_ASSIGN_OR_RETURN(fetcher_, Fetcher::Create(MakeBulkFetcherOptions(
-                                        source_urls, options_.parallel_request_count)));
+                                        std::move(urls), options_.parallel_request_count)));
   source_urls_ = source_urls;
   return OkStatus();
 }

@@ -28,6 +28,7 @@ struct SynchronizerOptions {
   // only a manifest that one of `own_signing_keys` has signed.
   std::optional<PublicKey> trusted_root;
   std::vector<PublicKey> own_signing_keys;
+  std::vector<std::string> extra_source_urls;  // Of objects, after those that each call names.
   int parallel_request_count = kDefaultParallelRequestCount;
   std::stop_token stop_token;
   // Called after each commit.

@@ -27,8 +27,7 @@ void RecordSyncTime() {
 
 UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps,
                                    HttpClient* http, UpstreamList* list, std::string own_instance,
-                                   Duration sync_interval,
-                                   std::function<void()> on_attempt_finished,
+                                   Duration sync_interval, std::function<void()> on_progress,
                                    std::stop_token stop_token)
     : synchronizer_(*synchronizer),
       timestamps_(*timestamps),
@@ -36,7 +35,7 @@ UpstreamFollower::UpstreamFollower(Synchronizer* synchronizer, TimestampStore* t
       list_(*list),
       own_instance_(std::move(own_instance)),
       sync_interval_(sync_interval),
-      on_attempt_finished_(std::move(on_attempt_finished)),
+      on_progress_(std::move(on_progress)),
       stop_token_(std::move(stop_token)) {
   RecordSyncTime();
 }
@@ -70,6 +69,8 @@ FollowerProgress UpstreamFollower::GetProgress() const {
     if (std::ranges::count(urls, upstream.status.url) == 0) continue;
     progress.has_tried_every_upstream &= upstream.has_been_tried;
     progress.is_disk_full |= upstream.is_disk_full;
+    progress.is_origin_unreachable |=
+        upstream.status.url == origin_url_ && !upstream.has_served_manifest;
     // An upstream causes no lag once `reached_revision_` covers its revision, whichever upstream
     // delivered that.
     if (upstream.lag_start_time && upstream.status.revision > reached_revision_) {
@@ -114,10 +115,13 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
   upstream.status.revision = manifest.revision;
+  upstream.has_served_manifest = true;
   const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
   if (is_origin) origin_url_ = upstream.status.url;
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
   lock.unlock();
+  // The sync may outlast a standby's timeout.
+  if (is_origin) on_progress_();
   std::vector<std::string> urls = list_.ListUrls();
   const size_t source_index = std::ranges::find(urls, GetUrl(index)) - urls.begin();
   if (source_index == urls.size()) urls.push_back(GetUrl(index));
@@ -143,13 +147,14 @@ void UpstreamFollower::CopyTimestamp(size_t index, const HttpClientResponse& man
   if (response.ok()) timestamps_.OfferTimestamp(response->body);
 }
 
-void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
+void UpstreamFollower::RecordAttempt(size_t index, bool has_served_manifest, const Status& result) {
   static Counter& error_count =
       GetCounter("zenith_replica_sync_errors_total", "Failed manifest polls and syncs.");
   if (!result.ok()) error_count.Increment();
   MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
   upstream.has_been_tried = true;
+  upstream.has_served_manifest = has_served_manifest;
   upstream.is_disk_full = absl::IsResourceExhausted(result);
   const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
   lock.unlock();
@@ -157,7 +162,7 @@ void UpstreamFollower::RecordAttempt(size_t index, const Status& result) {
   if (upstream.log_throttle.ShouldLog(result)) {
     LogWarning("upstream {}: {}", GetUrl(index), result);
   }
-  on_attempt_finished_();
+  on_progress_();
 }
 
 void UpstreamFollower::RequestPoll() {
@@ -199,7 +204,7 @@ void UpstreamFollower::FollowUpstream(size_t index) {
         revision.ok() && (response->headers.Get(kRoleHeader) == kOriginRole ||
                           ParseManifestEvidence(response->headers).quorum_size > 0);
     list_.RecordPoll(url, is_voter ? kSyncedFromVoter : kOther);
-    RecordAttempt(index, revision.status());
+    RecordAttempt(index, response.ok(), revision.status());
     if (!revision.ok()) {
       known_revision.reset();
       const Duration max_delay = response.ok() ? kMaxSyncRetryDelay : kMaxPollRetryDelay;

@@ -30,8 +30,9 @@ struct FollowerProgress {
   // replica, or any server that does not prove its response fresh, such as a static one.
   bool has_reached_origin = false;
   bool has_reached_copy = false;
-  std::string origin_url;     // The upstream that has last answered as an origin, if any.
-  bool is_disk_full = false;  // The last sync from some upstream failed for that reason.
+  std::string origin_url;              // The upstream that has last answered as an origin, if any.
+  bool is_origin_unreachable = false;  // The last poll of `origin_url` has returned no manifest.
+  bool is_disk_full = false;           // The last sync from some upstream failed for that reason.
   Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
   std::vector<PeerStatus> upstreams;
 };
@@ -41,10 +42,11 @@ struct FollowerProgress {
 // through `stop_token` before destroying this.
 class UpstreamFollower {
  public:
-  // `on_attempt_finished` runs after each poll and the sync that it caused.
+  // `on_progress` runs after each poll and the sync that it caused, and before a sync with an
+  // origin.
   UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps, HttpClient* http,
                    UpstreamList* list, std::string own_instance, Duration sync_interval,
-                   std::function<void()> on_attempt_finished, std::stop_token stop_token);
+                   std::function<void()> on_progress, std::stop_token stop_token);
 
   // Starts to follow the URLs of `list` that are new. Not for concurrent calls.
   void StartNewUpstreams();
@@ -58,6 +60,7 @@ class UpstreamFollower {
     bool has_been_tried = false;
     bool is_poll_requested = false;
     bool is_disk_full = false;
+    bool has_served_manifest = false;  // In response to the last poll.
     std::optional<MonotonicTime> lag_start_time;
     LogThrottle log_throttle;  // Only the upstream's own thread uses it.
   };
@@ -70,7 +73,7 @@ class UpstreamFollower {
   // Returns the manifest's revision.
   StatusOr<uint64_t> SyncToResponse(size_t index, const HttpClientResponse& response);
   void CopyTimestamp(size_t index, const HttpClientResponse& manifest_response);
-  void RecordAttempt(size_t index, const Status& result);
+  void RecordAttempt(size_t index, bool has_served_manifest, const Status& result);
 
   Synchronizer& synchronizer_;
   TimestampStore& timestamps_;
@@ -78,7 +81,7 @@ class UpstreamFollower {
   UpstreamList& list_;
   const std::string own_instance_;
   const Duration sync_interval_;
-  const std::function<void()> on_attempt_finished_;
+  const std::function<void()> on_progress_;
   const std::stop_token stop_token_;
   // At most `sync_interval_`, and short enough to keep the timestamp current.
   std::atomic<Duration> poll_interval_ = sync_interval_;

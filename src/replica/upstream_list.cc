@@ -11,7 +11,7 @@ UpstreamList::UpstreamList(Repository* repository, std::vector<std::string> conf
   store_.Load();
 }
 
-void UpstreamList::Update(bool is_following) {
+void UpstreamList::Update(bool is_following, std::string origin_url) {
   if (const auto head = repository_.GetHead(); head && is_following) {
     const auto load = [&](const ObjectRef& object) { return repository_.objects().Get(object); };
     const VerifiedManifest* previous = store_.manifest();
@@ -22,6 +22,7 @@ void UpstreamList::Update(bool is_following) {
   }
   const MutexLock lock(mutex_);
   published_ = is_following ? store_.replicas() : PublishedReplicas();
+  origin_url_ = std::move(origin_url);
 }
 
 void UpstreamList::RecordPoll(const std::string& url, PollResult result) {
@@ -51,6 +52,10 @@ std::vector<std::string> UpstreamList::ListUrls() const {
   std::stable_partition(urls.begin(), urls.end(), [&](const std::string& url) {
     return is_configured(url) || is_voter(url);
   });
+  if (!origin_url_.empty()) {
+    std::erase(urls, origin_url_);
+    urls.insert(urls.begin(), origin_url_);
+  }
   return urls;
 }
 

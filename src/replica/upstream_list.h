@@ -1,4 +1,5 @@
-// The upstreams of a replica: its --upstream options and, for a mirror, the published replicas.
+// The upstreams of a replica: its --upstream options, the origin of its epoch and, for a mirror,
+// the published replicas.
 #pragma once
 
 #include <algorithm>
@@ -22,7 +23,8 @@ class UpstreamList {
                const PublicKey& trusted_root);
 
   // Applies the published replicas of the stored manifest if `is_following`, and otherwise none.
-  void Update(bool is_following);
+  // `origin_url`, unless empty, is that of a standby that has taken over.
+  void Update(bool is_following, std::string origin_url = "");
   void RecordPoll(const std::string& url, PollResult result);
 
   // Never empty. Omits a removed URL of `configured_urls` only while another upstream has the
@@ -39,6 +41,7 @@ class UpstreamList {
 
   mutable Mutex mutex_;
   PublishedReplicas published_ ABSL_GUARDED_BY(mutex_);
+  std::string origin_url_ ABSL_GUARDED_BY(mutex_);
   std::map<std::string, PollResult> results_ ABSL_GUARDED_BY(mutex_);
 };
 

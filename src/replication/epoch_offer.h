@@ -21,6 +21,7 @@ struct EpochOffer {
   std::optional<Hash> key_list;  // See EpochHistory.
   std::optional<RepositoryIdentity> repository;
   ReplicaNames replica_names;
+  std::string origin_url;  // See NodeRecord.
 };
 
 }  // namespace zenith

@@ -27,6 +27,8 @@ struct RequestStatus {
   std::optional<EpochOffer> offer;         // To sign and send with the request.
   std::optional<uint64_t> after_revision;  // The node may wait a second for a later revision.
   std::chrono::milliseconds timeout = kStatusTimeout;
+  // Set by an origin that has a quorum. The replica gets a HeartbeatReceived.
+  std::optional<uint64_t> heartbeat_epoch_id;
 };
 
 // An operation on the repository. One is outstanding at most. Result: TaskFinished.
@@ -117,6 +119,15 @@ struct ConfirmationAwaited {};
 
 struct StopRequested {};
 
+// The URL at which the replicas reach an origin.
+struct ListeningStarted {
+  std::string url;
+};
+
+struct HeartbeatReceived {
+  uint64_t epoch_id = 0;
+};
+
 // A replica has verified the signature of `offer`.
 struct OfferReceived {
   uint64_t id = 0;
@@ -130,11 +141,13 @@ struct UpstreamsPolled {
   bool has_tried_every_upstream = false;
   bool has_reached_origin = false;
   bool has_reached_copy = false;
+  bool is_origin_unreachable = false;  // The upstream that has last answered as an origin.
 };
 
-using Event = std::variant<Tick, RecordStored, StatusReceived, TaskFinished, CommitStarted,
-                           CommitFinished, EmptyRevisionFinished, ConfirmationAwaited,
-                           StopRequested, OfferReceived, UpstreamsPolled>;
+using Event =
+    std::variant<Tick, RecordStored, StatusReceived, TaskFinished, CommitStarted, CommitFinished,
+                 EmptyRevisionFinished, ConfirmationAwaited, StopRequested, ListeningStarted,
+                 HeartbeatReceived, OfferReceived, UpstreamsPolled>;
 
 // What holds when an event is handled.
 struct Environment {

@@ -32,6 +32,7 @@ StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
   ZENITH_ASSIGN_OR_RETURN(record.role, DecodeName<Role>(value.at("role"), kRoleNames));
   ZENITH_ASSIGN_OR_RETURN(record.phase, DecodeName<SyncPhase>(value.at("phase"), kPhaseNames));
   value.at("replica_names").get_to(record.replica_names);
+  record.origin_url = value.value("origin_url", "");
   record.confirmed_revision = DecodeNumber(value.at("confirmed_revision"));
   value.at("requires_signatures").get_to(record.requires_signatures);
   if (value.contains("review")) {
@@ -58,6 +59,7 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
                           {"discovered_urls", record.discovered_urls},
                           {"reached_quorum", record.has_reached_quorum}};
   if (record.key_list) value["key_list"] = record.key_list->ToHex();
+  if (!record.origin_url.empty()) value["origin_url"] = record.origin_url;
   AddRepositoryIdentity(record.repository, value);
   if (record.review) {
     value["review"] = {{"own_revision", record.review->own_revision},

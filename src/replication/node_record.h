@@ -46,6 +46,8 @@ struct NodeRecord {
   std::optional<Hash> key_list;  // See EpochHistory.
   std::optional<RepositoryIdentity> repository;
   ReplicaNames replica_names;
+  // Of the origin of `epoch`, if that has taken over as a standby. The replicas follow it there.
+  std::string origin_url;
 
   // Of an origin.
 

@@ -28,6 +28,10 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   value.at("problem").get_to(status.error);
   status.name = value.value("name", "");
   status.replica_names = value.value("replica_names", status.replica_names);
+  status.origin_url = value.value("origin_url", "");
+  if (value.contains("origin_silence_ms")) {
+    status.origin_silence = std::chrono::milliseconds(value.at("origin_silence_ms").get<int32_t>());
+  }
   status.is_stale = value.value("stale", false);
   status.is_epoch_unverified = value.value("unverified_epoch", status.is_stale);
   status.is_epoch_witnessed = value.value("witnessed_epoch", false);
@@ -81,6 +85,8 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   if (!status.warning.empty()) value["warning"] = status.warning;
   if (!status.name.empty()) value["name"] = status.name;
   if (!status.replica_names.empty()) value["replica_names"] = status.replica_names;
+  if (!status.origin_url.empty()) value["origin_url"] = status.origin_url;
+  if (status.origin_silence) value["origin_silence_ms"] = status.origin_silence->count();
   if (status.is_stale) value["stale"] = true;
   if (status.is_epoch_unverified) value["unverified_epoch"] = true;
   if (status.is_epoch_witnessed) value["witnessed_epoch"] = true;

@@ -1,6 +1,7 @@
 // What an origin or a replica reports at URL/status.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <optional>
 #include <string>
@@ -17,6 +18,7 @@ namespace zenith {
 
 inline constexpr std::string_view kOriginRole = "origin";
 inline constexpr std::string_view kReplicaRole = "replica";
+inline constexpr std::string_view kStandbyRole = "standby";
 
 using ReplicaUrls = std::vector<std::string>;
 // By URL, the name of the replica that confirms there.
@@ -44,6 +46,9 @@ struct NodeStatus {
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
   std::string name;                       // Of a replica: its --url, or its host name and port.
   ReplicaNames replica_names;
+  std::string origin_url;  // Of a replica. See NodeRecord.
+  // Of a replica after 0.4.0. See GetOriginSilence.
+  std::optional<std::chrono::milliseconds> origin_silence;
 
   bool is_serving = false;             // It answers requests for the manifest.
   bool is_voter = false;               // An origin has found this replica process up to date.
@@ -70,6 +75,8 @@ struct NodeStatus {
 // The query parameter by which a node tells a fresh response from a cached or replayed one.
 inline constexpr std::string_view kNonceParameter = "nonce";
 std::string GenerateNonce();
+// The query parameter with RequestStatus::heartbeat_epoch_id.
+inline constexpr std::string_view kHeartbeatParameter = "heartbeat";
 
 // The JSON has a checksum over `nonce` and the other members, since a corrupt or outdated status
 // could otherwise confirm a publish.

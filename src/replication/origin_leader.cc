@@ -13,7 +13,8 @@ bool NeedsOffer(const OriginState& state, const ReplicaView& replica) {
   const NodeStatus& status = *replica.status;
   const LeaderState& leader = state.leader;
   if (status.epoch && !CanReplaceEpoch(*status.epoch, leader.epoch)) return false;
-  return status.epoch != leader.epoch || !HoldsNames(state.core.record, status) ||
+  const bool lacks_url = status.origin_silence && status.origin_url != state.core.record.origin_url;
+  return status.epoch != leader.epoch || lacks_url || !HoldsNames(state.core.record, status) ||
          (!status.is_voter && CanAdmit(leader, replica));
 }
 
@@ -38,6 +39,10 @@ void PollReplica(OriginState& state, Transition& transition, ReplicaView& replic
     if (CanAdmit(state.leader, replica)) request.offer->admitted_instance = replica.instance;
   } else if (is_lagging && replica.status) {
     request.after_revision = replica.status->revision;
+  }
+  // An origin that can confirm nothing must not keep a standby from taking over.
+  if (transition.now() - state.leader.quorum_time <= kMaxHeartbeatQuorumAge) {
+    request.heartbeat_epoch_id = state.leader.epoch.id;
   }
   request.url = replica.url;
   replica.pending_request_id = transition.SendRequest(std::move(request));
@@ -83,7 +88,7 @@ void ExtendEpoch(OriginState& state, Transition& transition) {
     return;
   Epoch extension = epoch;
   extension.limit = std::max(rival_limit + 1, next_revision + kReservedRevisionCount);
-  SetOwnEpoch(transition, extension, state.config.replica_urls);
+  SetOwnEpoch(state, transition, extension, state.config.replica_urls);
 }
 
 // No replica can sync past a revision whose object the origin has lost.
@@ -171,20 +176,22 @@ void RecordReplicaStatus(OriginState& state, Transition& transition, StatusRecei
     replica.first_later_request_id = state.core.next_request_id;
     replica.is_successor_ruled_out = false;
   }
-  if (status.epoch && status.epoch->id != leader.epoch.id && status.epoch->IsEstablished() &&
-      status.epoch->limit > leader.epoch.replaceable_limit) {
-    state.phase = OriginPhase::kReplaced;
-    state.readiness = FailedPreconditionError(
-        "another origin has taken over replica {}; stop one of the two, and restart the other",
-        replica.url);
-    state.is_serving = false;
-    transition.Log(LogLevel::kError, std::string(GetMessage(state.readiness)));
+  // The standby of an unestablished epoch may have failed. This origin then takes over in turn.
+  const bool is_blocked_by_standby =
+      IsDemotedBy(state, status) &&
+      transition.now() - leader.quorum_time > 2 * state.config.takeover_timeout;
+  if (status.epoch && status.epoch->id != leader.epoch.id &&
+      status.epoch->limit > leader.epoch.replaceable_limit &&
+      (status.epoch->IsEstablished() || is_blocked_by_standby)) {
+    YieldToSuccessor(state, transition, replica.url, status);
   } else if (!had_unverified_majority && HasUnverifiedMajority(leader)) {
     transition.Log(LogLevel::kError, kUnverifiedMajorityWarning);
   }
 }
 
 void AdvanceLeader(OriginState& state, Transition& transition) {
+  std::string& origin_url = transition.record().origin_url;
+  if (!origin_url.empty() && !state.url.empty()) origin_url = state.url;
   UpdateQuorums(state, transition.head()->manifest.revision);
   ExtendEpoch(state, transition);
   for (ReplicaView& replica : state.leader.replicas) PollReplica(state, transition, replica);

@@ -41,6 +41,8 @@ void Start(OriginState& state, Transition& transition) {
   if (record.review && record.review->recovered_revision <= config.accepted_revision) {
     record.review.reset();
   }
+  if (config.was_demoted || (config.is_standby && !state.is_intact))
+    BecomeStandby(state, transition);
   // Recovery checks the numbering if there are replicas. Unless forced, so does their removal.
   const bool had_replicas = !record.replica_urls.empty();
   if (config.replica_urls.empty() && (!had_replicas || config.is_forced)) {
@@ -70,6 +72,7 @@ void BecomeReady(OriginState& state, Transition& transition) {
   }
   state.recovery.reset();
   state.is_intact = true;
+  state.is_standby = state.is_in_sync = false;
   state.gap_deadline = transition.now() + kGapRevisionDelay;
   // After abandoning revisions, the origin serves again once an empty revision supersedes them.
   state.is_serving |= head_revision >= state.revision_before_loss;
@@ -103,7 +106,7 @@ void CloseEpoch(OriginState& state, Transition& transition) {
   if (state.is_committing) return;
   Epoch& epoch = state.leader.epoch;
   epoch.last_revision = ComputeNextRevision(state, transition.head()->manifest.revision) - 1;
-  SetOwnEpoch(transition, epoch, state.config.replica_urls);
+  SetOwnEpoch(state, transition, epoch, state.config.replica_urls);
   if (!transition.GetWriteResult()) return;
   RequestStatus request = MakeOfferRequest(state, epoch, state.config.replica_urls);
   request.timeout = kEpochCloseTimeout;
@@ -171,6 +174,8 @@ void ApplyEvent(OriginState& state, Transition& transition, Event& event) {
   } else if (std::holds_alternative<ConfirmationAwaited>(event)) {
     state.leader.is_old_revision_awaited |=
         transition.GetHeadRevision() < state.leader.first_confirmable_revision;
+  } else if (auto* listening = std::get_if<ListeningStarted>(&event)) {
+    state.url = std::move(listening->url);
   } else if (std::holds_alternative<StopRequested>(event) && !state.stop_deadline) {
     state.stop_deadline = transition.now() + kRecoveryStopTimeout;
   }
@@ -222,10 +227,12 @@ Status CheckNextRevisionIsKnown(const OriginState& state, const RepositoryHead& 
       revision, std::max(revision, record.epoch.value_or(Epoch()).limit));
 }
 
-void SetOwnEpoch(Transition& transition, const Epoch& epoch, const ReplicaUrls& urls) {
+void SetOwnEpoch(const OriginState& state, Transition& transition, const Epoch& epoch,
+                 const ReplicaUrls& urls) {
   NodeRecord& record = transition.record();
   record.epoch = epoch;
   record.replica_urls = urls;
+  if (state.is_standby) record.origin_url = state.url;
   record.key_list = transition.head()->manifest.key_list.hash;
 }
 
@@ -233,7 +240,8 @@ RequestStatus MakeOfferRequest(const OriginState& state, const Epoch& epoch,
                                const ReplicaUrls& urls) {
   return {.offer = EpochOffer{.epoch = epoch,
                               .replica_urls = urls,
-                              .replica_names = state.core.record.replica_names}};
+                              .replica_names = state.core.record.replica_names,
+                              .origin_url = state.core.record.origin_url}};
 }
 
 uint64_t ComputeNextRevision(const OriginState& state, uint64_t head_revision) {
@@ -283,9 +291,13 @@ Status CheckNoReviewIsPending(const NodeRecord& record) {
 void AddStatus(const OriginState& state, NodeStatus& status) {
   const LeaderState& leader = state.leader;
   status.is_serving = state.is_serving;
+  status.error = GetMessage(CheckReady(state));
+  if (state.is_standby) {
+    status.role = kStandbyRole;
+    return;
+  }
   status.epoch = state.core.stored_record.epoch;
   status.replica_urls = state.config.replica_urls;
-  status.error = GetMessage(CheckReady(state));
   if (leader.replicas.empty()) {
     for (const std::string& url : state.config.replica_urls) status.peers.push_back({url});
   }

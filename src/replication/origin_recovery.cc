@@ -22,8 +22,9 @@ class Recovery {
       : origin_(origin), state_(*origin.recovery), transition_(transition) {}
 
   bool Advance() {
-    for (std::optional<RecoveryStep> step;
-         !is_finished_ && std::exchange(step, state_.step) != state_.step;) {
+    for (std::optional<RecoveryStep> step; !is_finished_ &&
+                                           origin_.phase == OriginPhase::kRecovering &&
+                                           std::exchange(step, state_.step) != state_.step;) {
       if (const Status status = HandleStep(); !status.ok()) {
         FailAttempt(status);
         step.reset();
@@ -60,11 +61,14 @@ class Recovery {
   void FailAttempt(const Status& error) {
     state_.step = kWaiting;
     state_.start_time = transition_.now() + kRecoveryRetryDelay;
-    origin_.readiness = UnavailableError("the origin is recovering: {}", error);
+    origin_.is_in_sync = false;
+    origin_.readiness = UnavailableError(
+        "{}: {}", origin_.is_standby ? "this standby cannot take over" : "the origin is recovering",
+        error);
     transition_.Log(LogLevel::kWarning, fmt::format("not accepting publishes yet: {}", error),
                     error);
     // Serve the manifest during recovery if no object was lost and nothing indicates an old disk.
-    origin_.is_serving = origin_.revision_before_loss == 0 &&
+    origin_.is_serving = !origin_.is_standby && origin_.revision_before_loss == 0 &&
                          (state_.is_head_current || (origin_.is_intact && !state_.is_behind));
   }
 
@@ -130,7 +134,9 @@ class Recovery {
     state_.has_proposed = state_.is_proposal_verified = state_.is_head_current = false;
     // An origin without replicas confirmed its revisions alone, which the first epoch would
     // conceal.
-    if (transition_.record().replica_urls.empty()) RecordPossibleConfirmation(GetHeadRevision());
+    if (transition_.record().replica_urls.empty() && !origin_.is_standby) {
+      RecordPossibleConfirmation(GetHeadRevision());
+    }
     return StartQuery(kQuerying);
   }
 
@@ -151,6 +157,10 @@ class Recovery {
 
   Status HandleStatuses() {
     if (!TakeResponses(state_.lists.ListPrevious(), HasOverlap)) return OkStatus();
+    if (const NodeResponse* successor = FindRunningSuccessor(origin_)) {
+      YieldToSuccessor(origin_, transition_, successor->url, successor->status);
+      return OkStatus();
+    }
     const ReplicaUrls queried_urls = ListAllUrls();
     for (const auto& [url, status, other_urls] : state_.query.responses) {
       state_.is_behind |= status.revision > GetHeadRevision();
@@ -171,6 +181,7 @@ class Recovery {
     // Unless forced, reject revisions as forged only with an overlap: a missing response may hold
     // a later epoch, which would show that they are genuine.
     if (CanProceed()) RejectForgedRevisions(origin_, transition_);
+    state_.is_following = origin_.is_standby && !ShouldTakeOver(origin_, transition_);
     if (!CanProceed()) return MakeOverlapError();
     if (auto manifest = FindManifestAfterLostKeyChange(origin_, transition_.head())) {
       transition_.Log(LogLevel::kWarning,
@@ -195,18 +206,20 @@ class Recovery {
     for (const NodeResponse& response : state_.query.responses) {
       state_.answered_urls.insert(response.url);
     }
-    // An origin without replicas confirmed its revisions alone.
-    if (state_.lists.WereNumbersReserved()) {
+    if (state_.is_following) {
+      KeepConfirmedRevisions(state_);
+    } else if (state_.lists.WereNumbersReserved()) {
+      // An origin without replicas confirmed its revisions alone.
       RejectUnconfirmedRevisions(state_, transition_, GetOverlapRule());
     }
     // An origin stores a revision before any replica can have it.
     std::optional<PendingReview>& review = transition_.record().review;
     for (const auto& [url, status, other_urls] : state_.query.responses) {
-      if (!origin_.is_intact || !state_.own_epoch ||
-          status.revision < state_.own_epoch->first_revision ||
-          !CanAdopt(transition_.head(), status)) {
-        continue;
-      }
+      const bool is_unexpected = origin_.is_standby
+                                     ? review.has_value()
+                                     : origin_.is_intact && state_.own_epoch &&
+                                           status.revision >= state_.own_epoch->first_revision;
+      if (!is_unexpected || !CanAdopt(transition_.head(), status)) continue;
       if (!review) review = {GetHeadRevision().value_or(0), 0};
       review->own_revision = std::min(review->own_revision, GetHeadRevision().value_or(0));
       review->recovered_revision = std::max(review->recovered_revision, *status.revision);
@@ -293,6 +306,10 @@ class Recovery {
     }
     ZENITH_RETURN_IF_ERROR(task->result);
     if (state_.step == kDroppingKeyChange) return StartAdoption();
+    if (state_.step == kSyncing && state_.is_following) {
+      FinishFollowing(origin_, transition_, task->query);
+      return OkStatus();
+    }
     if (state_.step == kSyncing) return FinishAdoption(std::move(task->query));
     if (state_.step == kResettingHead) {
       transition_.Log(LogLevel::kError,
@@ -343,6 +360,10 @@ class Recovery {
       if (is_valid) return OkStatus();
       state_.seen_epochs.push_back(*proposal);
     }
+    if (origin_.is_standby) {
+      transition_.Log(LogLevel::kWarning,
+                      "taking over, because a majority of the voters have lost the origin");
+    }
     if (!state_.has_overlap) {
       Epoch unseen = PlanEpoch(0, state_.seen_epochs, head_revision, 0);
       unseen.first_revision = unseen.limit += kUnknownRevisionCount;
@@ -354,7 +375,7 @@ class Recovery {
     }
     proposal = PlanEpoch(origin_.next_epoch_id++, state_.seen_epochs, last_revision,
                          kReservedRevisionCount);
-    SetOwnEpoch(transition_, *proposal, state_.lists.ListPrevious().front());
+    SetOwnEpoch(origin_, transition_, *proposal, state_.lists.ListPrevious().front());
     return OkStatus();
   }
 
@@ -398,8 +419,8 @@ class Recovery {
       if (status.is_voter) ++voter_count;
     }
     const size_t majority = GetMajority(replica_count);
-    return voter_count >= majority ||
-           (holder_count >= majority && HasOverlap(replica_count, responses) && !has_rival);
+    return voter_count >= majority || (!origin_.is_standby && holder_count >= majority &&
+                                       HasOverlap(replica_count, responses) && !has_rival);
   }
 
   Status HandleVerification() {
@@ -436,7 +457,7 @@ class Recovery {
     if (state_.step == kProposingList) {
       ZENITH_RETURN_IF_ERROR(CheckMajorities(kProposingList));
       state_.epoch.replaceable_limit = state_.epoch.limit;
-      SetOwnEpoch(transition_, state_.epoch, urls);
+      SetOwnEpoch(origin_, transition_, state_.epoch, urls);
       state_.step = kStoringList;
       return OkStatus();
     }
@@ -469,11 +490,11 @@ class Recovery {
 void StartRecovery(OriginState& state, Transition& transition) {
   const NodeRecord& record = transition.record();
   state.phase = OriginPhase::kRecovering;
-  RecoveryState& recovery = state.recovery.emplace(
-      RecoveryState{.lists = ReplicaLists(state.config.replica_urls),
-                    .is_forced = state.config.is_forced && state.revision_before_loss == 0,
-                    .own_epoch = record.epoch,
-                    .skipped_revision = state.failed_revision});
+  RecoveryState& recovery = state.recovery.emplace(RecoveryState{
+      .lists = ReplicaLists(state.config.replica_urls),
+      .is_forced = state.config.is_forced && state.revision_before_loss == 0 && !state.is_standby,
+      .own_epoch = record.epoch,
+      .skipped_revision = state.failed_revision});
   if (record.epoch) recovery.seen_epochs.push_back(*record.epoch);
   recovery.lists.AddRecord(record.epoch, record.replica_urls);
 }

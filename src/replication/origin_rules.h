@@ -10,7 +10,8 @@ namespace zenith::replication {
 // Returns kFailedPrecondition if an origin that knows no epoch needs --next-revision.
 Status CheckNextRevisionIsKnown(const OriginState& state, const RepositoryHead& head);
 // Changes the record. `epoch` is not durable yet.
-void SetOwnEpoch(Transition& transition, const Epoch& epoch, const ReplicaUrls& urls);
+void SetOwnEpoch(const OriginState& state, Transition& transition, const Epoch& epoch,
+                 const ReplicaUrls& urls);
 RequestStatus MakeOfferRequest(const OriginState& state, const Epoch& epoch,
                                const ReplicaUrls& urls);
 uint64_t ComputeNextRevision(const OriginState& state, uint64_t head_revision);
@@ -48,6 +49,23 @@ void RejectUnconfirmedRevisions(RecoveryState& recovery, Transition& transition,
 // that its key list is unconfirmed and rules out a later revision of the replicas.
 std::optional<std::string> FindManifestAfterLostKeyChange(const OriginState& state,
                                                           const RepositoryHead* head);
+
+// origin_standby.cc
+
+void BecomeStandby(OriginState& state, Transition& transition);
+// Stops the origin for good, because `status`, of the replica at `url`, has a later epoch.
+void YieldToSuccessor(OriginState& state, Transition& transition, const std::string& url,
+                      const NodeStatus& status);
+// Whether the origin becomes a standby if the epoch of `status` replaces its own.
+bool IsDemotedBy(const OriginState& state, const NodeStatus& status);
+// Returns the response of the recovery's query whose epoch a starting origin must not replace.
+const NodeResponse* FindRunningSuccessor(const OriginState& state);
+// Whether the responses of this attempt and the earlier ones let a standby take over.
+bool ShouldTakeOver(OriginState& state, const Transition& transition);
+// Removes the responses whose revision too few replicas have reached for it to be confirmed.
+void KeepConfirmedRevisions(RecoveryState& recovery);
+// Schedules the standby's next attempt.
+void FinishFollowing(OriginState& state, Transition& transition, const StatusQueryResult& synced);
 
 // origin_leader.cc
 

@@ -16,7 +16,10 @@ struct OriginConfig {
   bool has_replica_key = false;
   bool allows_unverified_replicas = false;
   std::optional<uint64_t> accepted_revision;  // The operator has reviewed those up to it.
+  bool is_standby = false;  // It yields to any other origin, and takes over once that is lost.
+  Duration takeover_timeout = kDefaultTakeoverTimeout;
 
+  bool was_demoted = false;  // See OriginState::is_demoted.
   bool is_restored_copy = false;
   bool has_never_run = false;    // No origin has been ready on this result of `zenith init`.
   uint64_t failed_revision = 0;  // Of an interrupted commit. It must not be issued again.
@@ -26,7 +29,7 @@ struct OriginConfig {
 enum class OriginPhase {
   kStarting,
   kNeedsNextRevision,  // A restored origin without replicas waits for the operator.
-  kRecovering,         // See RecoveryStep.
+  kRecovering,         // See RecoveryStep. A standby stays in this phase.
   kBecomingReady,      // It stores its role.
   kStandalone,         // Ready, and without replicas.
   kLeading,            // Ready, with an established epoch.
@@ -78,13 +81,15 @@ struct RecoveryState {
   // Of the current attempt.
   RecoveryStep step = RecoveryStep::kWaiting;
   MonotonicTime start_time;   // In kWaiting, that of the next attempt.
+  bool is_following = false;  // The attempt of a standby ends after kSyncing.
   bool has_overlap = false;   // Of the responses in kQuerying.
   bool has_proposed = false;  // `query` holds the responses to `proposal`.
   bool is_proposal_verified = false;
   bool is_head_current = false;  // A majority has stored `proposal`.
   StatusQueryResult query;
-  Status completeness;  // Of the head, before it was reset.
-  Epoch epoch;          // The result.
+  std::string obstacle;  // Why the standby could not take over.
+  Status completeness;   // Of the head, before it was reset.
+  Epoch epoch;           // The result.
 };
 
 // A ready origin's view of one replica.
@@ -139,6 +144,15 @@ struct OriginState {
   bool is_serving = false;
   bool is_intact = false;  // It has a manifest, and is neither a restored copy nor a follower.
   uint64_t next_epoch_id = config.first_epoch_id;
+  std::string url;
+
+  bool is_standby = false;  // Until it has taken over.
+  bool is_in_sync = false;  // The standby's last attempt has copied all confirmed revisions.
+  std::optional<MonotonicTime>
+      origin_loss_time;  // Since when each attempt has found the origin lost.
+  // In kReplaced. The driver replaces the machine, and all that depends on the revisions that it
+  // has issued, by one with `was_demoted`.
+  bool is_demoted = false;
 
   std::optional<RecoveryState> recovery;
   LeaderState leader;

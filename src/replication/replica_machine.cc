@@ -23,6 +23,7 @@ void Start(ReplicaState& state, Transition& transition) {
   if (state.is_stale) record.default_name.clear();
   if (!record.default_name.empty()) state.config.default_name = record.default_name;
   state.catch_up_error = UnavailableError("syncing with the upstreams");
+  state.heartbeat_time = transition.now();
   state.phase = kWaiting;
 }
 
@@ -188,6 +189,14 @@ Output HandleEvent(ReplicaState& state, Event event, const Environment& environm
   } else if (auto* polled = std::get_if<UpstreamsPolled>(&event)) {
     state.upstreams = std::move(*polled);
     state.has_new_progress |= state.admitted_urls || state.upstreams.has_reached_origin;
+    if (!state.upstreams.is_origin_unreachable) {
+      state.origin_failure_time.reset();
+    } else if (!state.origin_failure_time) {
+      state.origin_failure_time = transition.now();
+    }
+  } else if (const auto* heartbeat = std::get_if<HeartbeatReceived>(&event)) {
+    const std::optional<Epoch>& epoch = transition.record().epoch;
+    if (epoch && epoch->id == heartbeat->epoch_id) state.heartbeat_time = transition.now();
   }
   transition.ApplyResult(event);
   HandleOffers(state, transition);
@@ -195,6 +204,13 @@ Output HandleEvent(ReplicaState& state, Event event, const Environment& environm
     AdvancePhase(state, transition);
   }
   return transition.Finish();
+}
+
+std::chrono::milliseconds GetOriginSilence(const ReplicaState& state, MonotonicTime now) {
+  const MonotonicTime contact_time =
+      std::min(state.heartbeat_time, state.origin_failure_time.value_or(now));
+  return std::min(std::chrono::floor<std::chrono::milliseconds>(now - contact_time),
+                  kMaxOriginSilence);
 }
 
 void AddStatus(const ReplicaState& state, NodeStatus& status) {
@@ -210,6 +226,7 @@ void AddStatus(const ReplicaState& state, NodeStatus& status) {
   if (!status.repository) status.repository = stored.repository;
   status.replica_urls = stored.epoch ? stored.replica_urls : state.core.record.discovered_urls;
   status.replica_names = stored.replica_names;
+  status.origin_url = stored.origin_url;
   status.is_voter = state.admitted_urls && status.is_serving && state.is_store_checked;
   status.is_list_changing = !state.admitted_urls ||
                             !std::ranges::is_permutation(*state.admitted_urls, status.replica_urls);

@@ -58,6 +58,9 @@ struct ReplicaState {
   enum class OfferStep { kQueued, kStoringSameEpoch, kStoringNewEpoch };
   OfferStep offer_step = OfferStep::kQueued;  // Of the first of `offers`.
 
+  MonotonicTime heartbeat_time;  // Or that of the start, or of the first offer of the stored epoch.
+  std::optional<MonotonicTime> origin_failure_time;  // Since when its polls fail in this epoch.
+
   // The latest list of confirming replicas that any node has reported, and the limit of its epoch.
   ReplicaUrls known_urls;
   uint64_t known_urls_limit = 0;
@@ -81,6 +84,10 @@ struct ReplicaState {
 Output HandleEvent(ReplicaState& state, Event event, const Environment& environment);
 
 inline bool IsServing(const ReplicaState& state) { return state.phase >= ReplicaPhase::kServing; }
+
+// Returns for how long the origin of the stored epoch has sent no heartbeat, or has failed the
+// replica's polls. A confirmation needs both directions.
+std::chrono::milliseconds GetOriginSilence(const ReplicaState& state, MonotonicTime now);
 
 // Fills in what only the machine knows. The head must have been read before, because a status that
 // holds an epoch promises that any later epoch's acknowledgement includes its revision.

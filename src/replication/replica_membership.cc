@@ -9,7 +9,7 @@ namespace {
 using OfferStep = ReplicaState::OfferStep;
 
 // Changes the record, and returns whether it now holds the epoch of `offer`.
-StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer) {
+StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer, MonotonicTime now) {
   NodeRecord& record = state.core.record;
   if (record.epoch) record.role = Role::kReplica;
   if (record.epoch != offer.epoch) {
@@ -20,6 +20,10 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer) {
     if (offer.epoch.limit > max_limit) {
       return InvalidArgumentError("the epoch's limit {} exceeds {}", offer.epoch.limit, max_limit);
     }
+    if (!record.epoch || record.epoch->id != offer.epoch.id) {
+      state.heartbeat_time = now;
+      state.origin_failure_time.reset();
+    }
     record.role = Role::kReplica;
     record.epoch = offer.epoch;
     record.replica_urls = offer.replica_urls;
@@ -27,6 +31,7 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer) {
     record.repository = offer.repository;
   }
   record.replica_names = offer.replica_names;
+  record.origin_url = offer.origin_url;
   record.default_name = state.config.default_name;
   // In the same write, so that a voter that crashes does not return unverified.
   if (offer.admitted_instance == state.config.instance) {
@@ -54,7 +59,7 @@ std::optional<AnswerOffer> HandleOffer(ReplicaState& state, const Transition& tr
                                        const OfferReceived& received) {
   const EpochOffer& offer = received.offer;
   if (state.offer_step == OfferStep::kQueued) {
-    const StatusOr<bool> is_accepted = AcceptOffer(state, offer);
+    const StatusOr<bool> is_accepted = AcceptOffer(state, offer, transition.now());
     if (!is_accepted.value_or(false)) return AnswerOffer{received.id, is_accepted.status()};
     state.offer_step = state.core.stored_record.epoch == offer.epoch ? OfferStep::kStoringSameEpoch
                                                                      : OfferStep::kStoringNewEpoch;

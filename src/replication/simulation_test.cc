@@ -34,9 +34,10 @@ void ExpectSafe(const ExplorationResult& result) {
             << " confirmations\n";
 }
 
-ExplorationResult Simulate(const Scenario& scenario) {
+ExplorationResult Simulate(const Scenario& scenario, uint64_t default_seed_count = 3000) {
   const char* seed_count = std::getenv("ZENITH_SIMULATION_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  return RunRandomExecutions(scenario, ParseUint64(seed_count ? seed_count : "").value_or(3000));
+  return RunRandomExecutions(
+      scenario, ParseUint64(seed_count ? seed_count : "").value_or(default_seed_count));
 }
 
 class SimulationSizeTest : public testing::TestWithParam<int> {};
@@ -49,6 +50,34 @@ INSTANTIATE_TEST_SUITE_P(ReplicaCounts, SimulationSizeTest, testing::Values(1, 2
 
 TEST(SimulationTest, SurvivesTwoOrigins) {
   ExpectSafe(Simulate({.moves = ListDiskMoves({kRestart, kRestart}), .origin_count = 2}));
+}
+
+Scenario MakeStandbyScenario(std::vector<Move> moves, int replica_count = 3) {
+  moves.insert(moves.end(), {kWait, kWait, kToggleIsolation, kPublish, kPublish});
+  return {.moves = ListDiskMoves(std::move(moves)),
+          .replica_count = replica_count,
+          .origin_count = 2,
+          .has_standby = true};
+}
+
+TEST_P(SimulationSizeTest, SurvivesTakeovers) {
+  ExpectSafe(Simulate(MakeStandbyScenario({kToggleFullDisk}, GetParam()), 500));
+}
+
+TEST(SimulationTest, SurvivesTakeoversWithKeyRotations) {
+  ExpectSafe(Simulate(MakeStandbyScenario({kRotateKey}), 1000));
+}
+
+TEST(SimulationTest, SurvivesTakeoversWithForgedRevisions) {
+  ExpectSafe(Simulate(MakeStandbyScenario({kForgeRevision}), 1000));
+}
+
+TEST(SimulationTest, StandbyIgnoresTheNextRevisionOnOneReplica) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const ExplorationResult result = RunAllExecutions(
+      scenario, {.prefix = {{kForgeRevision, 2, 1}, {kWait}, {kCrash}, {kWait}, {kPublish, 1}}});
+  EXPECT_EQ(result.violation, "");
+  EXPECT_EQ(result.confirmed_count, 1);
 }
 
 TEST(SimulationTest, SurvivesChangesOfTheList) {
@@ -118,6 +147,17 @@ TEST(ModelCheckTest, IsSafeIfASnapshotLacksTheSuccessor) {
                                                     {kToggleIsolation, 1},
                                                     {kToggleIsolation, 4}},
                                          .move_count = 4}));
+}
+
+// The origin and the first replica have missed the takeover.
+TEST(ModelCheckTest, IsSafeAfterATakeover) {
+  const Scenario scenario{
+      .moves = {kPublish, kRestart, kRestartRolledBack, kToggleIsolation, kWait},
+      .origin_count = 2,
+      .has_standby = true};
+  ExpectSafe(RunAllExecutions(
+      scenario, {.prefix = {{kToggleIsolation}, {kToggleIsolation, 2}, {kWait}, {kPublish, 1}},
+                 .move_count = 4}));
 }
 
 // The first replica has an unconfirmed rotation, and the others are cut off.

@@ -48,8 +48,9 @@ void RejectForgedRevisions(OriginState& state, Transition& transition) {
       SkipRevision(recovery, transition, revision);
       // The forged manifest has overwritten a genuine one that may have been confirmed. The
       // response counts, without its manifest, only if `is_intact` ensures that this origin has
-      // the genuine one.
+      // the genuine one. It is no voter's, since a snapshot looks intact too.
       if (!state.is_intact) continue;
+      status.is_voter = false;
       status.revision.reset();
       status.manifest.clear();
       status.decoded_manifest = {};

@@ -39,9 +39,20 @@ inline constexpr Duration kLossDetectionInterval = 1s;
 inline constexpr Duration kRecoveryStopTimeout = 5s;
 // How long an unreachable replica can delay the origin's shutdown.
 inline constexpr std::chrono::milliseconds kEpochCloseTimeout = 1s;
+// An origin sends heartbeats while its latest quorum is at most this old.
+inline constexpr Duration kMaxHeartbeatQuorumAge = 4s;
+
+// A standby.
+
+// Half of the timeout must exceed kIdleReplicaPollInterval, the interval of the heartbeats.
+inline constexpr Duration kMinTakeoverTimeout = 3s;
+inline constexpr Duration kDefaultTakeoverTimeout = 10s;
+// Each standby adds a random part of it, so that two do not keep proposing at the same time.
+inline constexpr std::chrono::milliseconds kStandbyPollInterval = 400ms;
 
 // A replica.
 
+inline constexpr std::chrono::milliseconds kMaxOriginSilence = 24h;
 // Between two rounds of status queries by a replica that has not caught up since its start.
 inline constexpr Duration kCatchUpRetryDelay = 250ms;
 // How often a replica that has an epoch and is no voter checks whether it has become a mirror.

@@ -8,6 +8,7 @@
 #include "format/key_list.h"
 #include "http/url.h"
 #include "origin/purge/purge_list_restorer.h"
+#include "publish/origin_selector.h"
 #include "replica/status_query.h"
 #include "trace/file_aligner.h"
 
@@ -147,13 +148,13 @@ StatusOr<PurgeProgress> WaitForPurge(const OriginClientOptions& options, OriginC
         "restores it after its start",
         manifest.revision);
   }
-  ZENITH_ASSIGN_OR_RETURN(const std::string origin_url, NormalizeUrl(options.url));
+  ZENITH_ASSIGN_OR_RETURN(const std::string origin_url, FindCurrentOrigin(options.url));
   ZENITH_ASSIGN_OR_RETURN(const auto http, HttpClient::Create());
   ZENITH_ASSIGN_OR_RETURN(const NodeStatus status,
                           FetchNodeStatus(*http, origin_url, {}, options.stop_token));
   ZENITH_ASSIGN_OR_RETURN(const std::string key_list_bytes, origin.GetObject(manifest.key_list));
   ZENITH_ASSIGN_OR_RETURN(const KeyList key_list, DecodeKeyList(key_list_bytes));
-  std::vector<std::string> urls = {origin_url};
+  ZENITH_ASSIGN_OR_RETURN(std::vector<std::string> urls, ParseOriginUrls(options.url));
   for (const auto* list : {&status.replica_urls, &key_list.replicas.urls, &other_urls}) {
     for (const std::string& text : *list) {
       ZENITH_ASSIGN_OR_RETURN(std::string url, NormalizeUrl(text));

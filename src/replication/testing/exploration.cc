@@ -3,11 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 
 namespace zenith::replication {
 namespace {
 
 constexpr int kRandomMoveCount = 40;
+constexpr std::array kOriginFaults = {Move::kCrash, Move::kPause, Move::kToggleIsolation};
 // Longer than the interval between two polls of an idle replica.
 constexpr Duration kSettlingTime = 1500ms;
 // The steps that a move causes directly happen within this time.
@@ -95,7 +97,7 @@ ExplorationResult RunRandomExecutions(const Scenario& scenario, uint64_t seed_co
       const Duration max_duration = random() % 2 == 0 ? 200ms : 3000ms;
       simulation.RunFor(1ms * (random() % (max_duration / 1ms)));
     }
-    simulation.CheckProgress();
+    simulation.CheckProgress(kOriginFaults[seed % kOriginFaults.size()]);
     if (RecordExecution(simulation, result)) continue;
     result.trace.insert(0, fmt::format("seed {}\n", seed));
     break;

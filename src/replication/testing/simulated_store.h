@@ -12,6 +12,7 @@ namespace zenith::replication {
 struct SimulatedRevision {
   RepositoryHead head;  // Its text is the index in the simulation's list of revisions.
   uint64_t publishes = 0;
+  bool is_forged = false;
 
   uint64_t number() const { return head.manifest.revision; }
   bool is_rotated() const { return head.key_list.number > 1; }

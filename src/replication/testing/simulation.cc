@@ -17,7 +17,7 @@ Simulation::Simulation(const Scenario* scenario)
   }
   nodes_[0].disk = {{.role = Role::kOrigin, .requires_signatures = true}, revisions_[0]};
   for (int index = 0; index < std::ssize(nodes_); ++index) {
-    if (!nodes_[index].is_stale) Start(index);
+    if (!nodes_[index].is_stale || scenario->has_standby) Start(index);
   }
 }
 
@@ -107,6 +107,11 @@ void Simulation::Dispatch(int index, Event event) {
   for (Action& action : output.actions) StartAction(index, std::move(action));
   CheckNode(index, was_available);
   if (node.origin && node.origin->phase == OriginPhase::kStopped) Crash(index);
+  if (node.origin && node.origin->is_demoted && node.origin->phase == OriginPhase::kReplaced) {
+    const bool is_standby = node.origin->config.is_standby;
+    Crash(index);
+    Start(index, {.is_standby = is_standby, .was_demoted = true});
+  }
 }
 
 void Simulation::StartAction(int index, Action action) {
@@ -154,6 +159,9 @@ void Simulation::FinishAction(int index, const Action& action) {
 void Simulation::Deliver(int index, const Delivery& delivery) {
   Node& node = nodes_[index];
   if (node.process == 0) return Respond(index, delivery, UnavailableError("connection refused"));
+  if (const auto epoch_id = delivery.request.heartbeat_epoch_id; epoch_id && node.replica) {
+    Dispatch(index, HeartbeatReceived{*epoch_id});
+  }
   if (!delivery.request.offer) return Respond(index, delivery, OkStatus());
   if (node.disk.head && node.disk.head->is_rotated() && !delivery.sender_head->is_rotated()) {
     return Respond(index, delivery, UnauthenticatedError("the signing key is revoked"));
@@ -190,6 +198,7 @@ NodeStatus Simulation::GetStatus(int index) const {
   } else {
     AddStatus(*node.replica, status);
     status.is_signed = true;
+    status.origin_silence = GetOriginSilence(*node.replica, now_ + node.clock_offset);
     status.peers = node.upstreams;
     status.missing_object = node.missing_object;
   }

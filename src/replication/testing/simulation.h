@@ -34,6 +34,10 @@ enum class Move {
   kToggleFullDisk,
   kLoseObject,  // That of the publish `argument`.
   kToggleReadErrors,
+  kWait,  // For longer than a takeover takes.
+  // A thief of the signing key gives a replica a revision: with the next number if `argument` is 1,
+  // and otherwise with one that no epoch reserves.
+  kForgeRevision,
 };
 
 struct Choice {
@@ -48,6 +52,7 @@ struct Scenario {
   int origin_count = 1;
   int first_list = (1 << replica_count) - 1;  // A bit set. The other replicas are mirrors.
   int extra_stale_count = 0;                  // Beyond the fault assumption.
+  bool has_standby = false;                   // The second origin.
 };
 
 class Simulation {
@@ -69,7 +74,8 @@ class Simulation {
   void EndFaults();
   // Ends every fault, and restarts the origin. A new publish must then get confirmed, unless a
   // key change or an object is lost, or the origin asks for --next-revision.
-  void CheckProgress();
+  // With a standby, that must then take over within 30 s from the origin, after `origin_fault`.
+  void CheckProgress(Move origin_fault);
 
   MonotonicTime now() const { return now_; }
   const std::string& violation() const { return violation_; }
@@ -98,6 +104,7 @@ class Simulation {
     std::optional<Hash> missing_object;
     std::vector<PeerStatus> upstreams;
     UpstreamsPolled progress;
+    std::string origin_url;           // The upstream that has last answered as an origin.
     uint64_t required_publishes = 0;  // Before a replica serves, or a forced recovery ends.
     std::vector<std::pair<uint64_t, uint64_t>> waiters;  // Revision and publish.
   };
@@ -154,7 +161,9 @@ class Simulation {
   bool IsAllowed(const Choice& choice) const;
   bool CanBecomeStale(int index) const;
   void Crash(int index);
-  void Start(int index, bool is_forced = false);
+  void Start(int index) { Start(index, {.is_standby = scenario_->has_standby && index == 1}); }
+  void Start(int index, OriginConfig config);
+  void ForgeRevision(int index, bool has_next_number);
   void TakeSnapshots();
 
   // simulation_checks.cc
@@ -163,6 +172,9 @@ class Simulation {
   void RecordConfirmation(uint64_t revision, uint64_t publish);
   void CheckRevision(const SimulatedRevision& revision);
   bool IsAvailable(int index) const;
+  bool RunUntil(absl::FunctionRef<bool()> condition, MonotonicTime deadline);
+  void CheckPublishIsConfirmed(int index, Duration timeout, std::string_view cause);
+  void CheckTakeover(Move origin_fault);
 
   const Scenario* scenario_;
   std::optional<std::minstd_rand> random_;

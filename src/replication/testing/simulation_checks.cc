@@ -30,8 +30,10 @@ constexpr std::array kMoveNames = {"publish",
                                    "step clock",
                                    "toggle full disk",
                                    "lose object",
-                                   "toggle read errors"};
-static_assert(kMoveNames.size() == static_cast<size_t>(kToggleReadErrors) + 1);
+                                   "toggle read errors",
+                                   "wait",
+                                   "forge revision"};
+static_assert(kMoveNames.size() == static_cast<size_t>(kForgeRevision) + 1);
 
 void Mix(uint64_t& hash, std::initializer_list<uint64_t> values) {
   for (const uint64_t value : values) {
@@ -64,7 +66,8 @@ bool Simulation::IsAvailable(int index) const {
 
 void Simulation::CheckRevision(const SimulatedRevision& revision) {
   for (const auto& [first_revision, publish] : confirmations_) {
-    if (revision.number() >= first_revision && (revision.publishes & publish) == 0) {
+    if (!revision.is_forged && revision.number() >= first_revision &&
+        (revision.publishes & publish) == 0) {
       Report("a later revision lacks a confirmed publish");
     }
   }
@@ -84,13 +87,13 @@ void Simulation::CheckNode(int index, bool was_available) {
   if (node.replica) {
     const ReplicaState& replica = *node.replica;
     if (IsServing(replica) && replica.admitted_urls && replica.is_store_checked) {
-      node.is_stale = false;
+      node.is_stale = node.disk.head->is_forged;
     }
     // docs/known-issues.md lists the exceptions.
-    const bool is_exempt =
-        replica.core.record.role == Role::kMirror ||
-        std::ranges::any_of(std::array{kRestartRolledBack, kRestartForced, kRotateKey, kChangeList},
-                            std::bind_front(&Simulation::HasHappened, this));
+    const bool is_exempt = replica.core.record.role == Role::kMirror ||
+                           std::ranges::any_of(std::array{kRestartRolledBack, kRestartForced,
+                                                          kRotateKey, kChangeList, kForgeRevision},
+                                               std::bind_front(&Simulation::HasHappened, this));
     if (has_become_available && !is_exempt && (node.required_publishes & ~publishes) != 0) {
       Report("a restarted replica serves a manifest that lacks a confirmed publish");
     }
@@ -132,39 +135,61 @@ void Simulation::EndFaults() {
   }
 }
 
-void Simulation::CheckProgress() {
+bool Simulation::RunUntil(absl::FunctionRef<bool()> condition, MonotonicTime deadline) {
+  while (!condition()) {
+    if (!RunStep(deadline)) return false;
+  }
+  return true;
+}
+
+void Simulation::CheckPublishIsConfirmed(int index, Duration timeout, std::string_view cause) {
+  const uint64_t publish = uint64_t{1} << publish_revisions_.size();
+  const MonotonicTime deadline = now_ + timeout;
+  if (!RunUntil([&] { return IsAvailable(index) && StartCommit(index, publish, false); },
+                deadline) ||
+      !RunUntil([&] { return (confirmed_publishes_ & publish) != 0; }, deadline)) {
+    const NodeStatus status = GetStatus(index);
+    Report(
+        fmt::format("no publish is confirmed after {}: {}{}", cause, status.error, status.warning));
+  }
+}
+
+void Simulation::CheckTakeover(Move origin_fault) {
+  const int origin = latest_origin_;
+  const int standby = 1 - origin;
+  Start(standby, {.is_standby = true});
+  RunFor(3 * kDefaultTakeoverTimeout);
+  // A standby on a snapshot of its own latest epoch takes itself for the origin.
+  if (latest_origin_ != origin) return CheckPublishIsConfirmed(standby, 30s, "the standby's start");
+  Apply({origin_fault, origin});
+  if (origin_fault == kPause) nodes_[origin].resume_time = now_ + 1h;
+  CheckPublishIsConfirmed(standby, 30s, "the loss of the origin");
+}
+
+void Simulation::CheckProgress(Move origin_fault) {
   const SimulatedDisk& disk = nodes_[latest_origin_].disk;
-  if (HasHappened(kRotateKey) || HasHappened(kLoseObject) ||
+  if (HasHappened(kRotateKey) || HasHappened(kLoseObject) || HasHappened(kForgeRevision) ||
       (disk.head && (disk.head->publishes & ~disk.objects) != 0))
     return;
   random_.reset();
   EndFaults();
   for (int index = 0; IsOrigin(index); ++index) Crash(index);
-  Start(latest_origin_);
+  // The replicas must not take the last origin for a running one.
+  if (scenario_->has_standby) RunFor(kDefaultTakeoverTimeout);
+  Start(latest_origin_, {});
   if (nodes_[latest_origin_].origin->phase == OriginPhase::kNeedsNextRevision) return;
-  const auto run_until = [&](const auto& condition) {
-    for (const MonotonicTime deadline = now_ + 1min; !condition();) {
-      if (!RunStep(deadline)) return false;
-    }
-    return true;
-  };
-  const uint64_t publish = uint64_t{1} << publish_revisions_.size();
   const int index = latest_origin_;
   // A forced epoch may have reached no replica, whose revisions then look forged to a later start.
   const bool is_forced_epoch_lost =
       forced_limit_ > 0 && std::ranges::none_of(nodes_, [&](const Node& node) {
         return node.replica && node.disk.record.epoch.value_or(Epoch()).limit >= forced_limit_;
       });
-  if (is_forced_epoch_lost && !run_until([&] { return IsAvailable(index); })) {
+  if (is_forced_epoch_lost && !RunUntil([&] { return IsAvailable(index); }, now_ + 1min)) {
     Crash(index);
-    Start(index, /*is_forced=*/true);
+    Start(index, {.is_forced = true});
   }
-  if (!run_until([&] { return IsAvailable(index) && StartCommit(index, publish, false); }) ||
-      !run_until([&] { return (confirmed_publishes_ & publish) != 0; })) {
-    const NodeStatus status = GetStatus(index);
-    Report(fmt::format("no publish is confirmed after the faults: {}{}", status.error,
-                       status.warning));
-  }
+  CheckPublishIsConfirmed(index, 1min, "the faults");
+  if (scenario_->has_standby) CheckTakeover(origin_fault);
 }
 
 std::string Simulation::FormatTrace() const {
@@ -192,6 +217,7 @@ uint64_t Simulation::ComputeFingerprint() const {
                node.cut_links, node.is_disk_full, node.has_read_errors, node.waiters.size(),
                node.replica && node.replica->admitted_urls,
                node.origin ? static_cast<uint64_t>(node.origin->phase) : 0,
+               node.origin && node.origin->is_standby,
                node.origin && node.origin->config.is_forced ? node.required_publishes + 1 : 0});
   }
   return hash;

@@ -19,7 +19,8 @@ int GetMaxStaleCount(unsigned list) {
 }  // namespace
 
 // At most ceil(R/2) of the R + 1 nodes are stale at a time, in each list. The origins count as one
-// node, which is stale while a stale origin runs or no origin has a current disk.
+// node, which is stale while a stale origin runs or no origin has a current disk. A standby counts
+// only once it proposes an epoch.
 bool Simulation::CanBecomeStale(int index) const {
   // A starting origin must be able to learn the previous list. Without replicas, its disk is the
   // only copy.
@@ -28,7 +29,8 @@ bool Simulation::CanBecomeStale(int index) const {
   unsigned stale_replicas = 0;
   for (int other = 0; other < std::ssize(nodes_); ++other) {
     if (other != index && !nodes_[other].is_stale) continue;
-    is_origin_stale |= IsOrigin(other) && nodes_[other].process != 0;
+    const std::optional<OriginState>& origin = nodes_[other].origin;
+    is_origin_stale |= origin && (!origin->is_standby || origin->recovery->proposal);
     if (!IsOrigin(other)) stale_replicas |= 1U << (other - scenario_->origin_count);
   }
   const auto tolerates = [&](unsigned list) {
@@ -79,6 +81,11 @@ bool Simulation::IsAllowed(const Choice& choice) const {
       return IsOrigin(choice.node) && (node.disk.objects >> choice.argument & 1) != 0;
     case kToggleReadErrors:
       return IsOrigin(choice.node);
+    case kWait:
+      return choice.node == 0;
+    case kForgeRevision:
+      return node.replica && node.disk.head && !HasHappened(kForgeRevision) &&
+             CanBecomeStale(choice.node);
     default:
       return true;
   }
@@ -132,21 +139,20 @@ void Simulation::Crash(int index) {
   node.resume_time = {};
   node.progress = {};
   node.upstreams.clear();
+  node.origin_url.clear();
   node.waiters.clear();
   node.missing_object.reset();
 }
 
-void Simulation::Start(int index, bool is_forced) {
+void Simulation::Start(int index, OriginConfig config) {
   Node& node = nodes_[index];
   const SimulatedDisk& disk = node.disk;
   node.process = next_id_++;
   node.required_publishes = IsOrigin(index) || !disk.record.epoch ? 0 : confirmed_publishes_;
   if (IsOrigin(index)) {
-    OriginConfig config{.is_forced = is_forced,
-                        .allows_replica_removal = true,
-                        .has_replica_key = true,
-                        .is_restored_copy = disk.is_restored_copy,
-                        .first_epoch_id = node.process << 16};
+    config.allows_replica_removal = config.has_replica_key = true;
+    config.is_restored_copy = disk.is_restored_copy;
+    config.first_epoch_id = node.process << 16;
     for (int replica = 0; replica < scenario_->replica_count; ++replica) {
       if ((list_ >> replica & 1) == 0) continue;
       config.replica_urls.push_back(nodes_[scenario_->origin_count + replica].url);
@@ -159,11 +165,21 @@ void Simulation::Start(int index, bool is_forced) {
                          disk.record);
     ScheduleFirstPoll(index);
   }
-  Dispatch(index, Tick());
+  Dispatch(index, IsOrigin(index) ? Event(ListeningStarted{node.url}) : Tick());
   // A server on an empty directory stores its record before it begins to sync.
   if (disk.head == nullptr) {
     node.disk.record = node.origin ? node.origin->core.record : node.replica->core.record;
   }
+}
+
+void Simulation::ForgeRevision(int index, bool has_next_number) {
+  Node& node = nodes_[index];
+  const uint64_t number = node.disk.head->number() + (has_next_number ? 1 : kMaxLimitIncrease);
+  SimulatedRevision forged = *MakeRevision(*node.disk.head, revisions_.size(), number,
+                                           /*publish=*/0, /*rotates_key=*/false);
+  forged.is_forged = true;
+  node.disk.head = revisions_.emplace_back(std::make_shared<SimulatedRevision>(std::move(forged)));
+  node.is_stale = true;
 }
 
 void Simulation::Apply(const Choice& choice) {
@@ -189,7 +205,7 @@ void Simulation::Apply(const Choice& choice) {
     if (move == kChangeList) {
       previous_lists_.push_back(std::exchange(list_, argument));
     }
-    return Start(index, move == kRestartForced);
+    return move == kRestartForced ? Start(index, {.is_forced = true}) : Start(index);
   }
   switch (move) {
     case kPublish:
@@ -232,6 +248,10 @@ void Simulation::Apply(const Choice& choice) {
     case kToggleReadErrors:
       node.has_read_errors = !node.has_read_errors;
       break;
+    case kWait:
+      return RunFor(2 * kDefaultTakeoverTimeout);
+    case kForgeRevision:
+      return ForgeRevision(index, argument == 1);
     default:
       break;
   }

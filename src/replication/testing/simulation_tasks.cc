@@ -59,6 +59,7 @@ Status Simulation::CommitHead(int index, const RevisionPointer& revision, uint64
       Report("an origin has dropped a confirmed publish");
     }
   }
+  if (IsOrigin(index) && revision->is_forged) Report("an origin has adopted a forged revision");
   disk.head = revision;
   return OkStatus();
 }
@@ -134,7 +135,13 @@ void Simulation::PollUpstreams(int index) {
     const Node& upstream = nodes_[other];
     const bool serves =
         CanReach(index, other) && CanReach(other, index) && upstream.resume_time <= now_ &&
-        (upstream.origin ? upstream.origin->is_serving : IsServing(*upstream.replica));
+        (upstream.origin ? upstream.origin->is_serving : IsServing(*upstream.replica)) &&
+        !upstream.disk.head->is_forged;
+    if (url == node.origin_url) progress.is_origin_unreachable = !serves;
+    if (serves && upstream.origin) {
+      node.origin_url = url;
+      progress.is_origin_unreachable = false;
+    }
     if (!serves || !SyncTo(index, upstream.disk.head, {.source_urls = progress.urls}, {}).ok()) {
       node.upstreams.push_back({url, std::nullopt, "failed"});
       continue;

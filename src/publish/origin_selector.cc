@@ -1,0 +1,119 @@
+#include "publish/origin_selector.h"
+
+#include <algorithm>
+
+#include "base/bounded_json.h"
+#include "base/text.h"
+#include "http/protocol.h"
+#include "http/url.h"
+#include "publish/tuning.h"
+
+namespace zenith {
+namespace {
+
+using namespace publish_tuning;
+
+constexpr size_t kMaxOriginCount = 16;
+constexpr uint64_t kUnreachableRank = 0;
+constexpr uint64_t kNotReadyRank = 1;
+constexpr uint64_t kFirstReadyRank = 2;
+
+// Each epoch has a higher limit than those that it replaces, and so a higher rank.
+uint64_t FetchRank(HttpClient& http, const std::string& url, const std::stop_token& stop_token) {
+  const StatusOr<std::string> body = http.FetchBody({.url = url + std::string(kStatusUrlPath),
+                                                     .max_response_bytes = kMiB,
+                                                     .total_timeout = kOriginStatusTimeout},
+                                                    stop_token);
+  nlohmann::json status = ParseBoundedJson(body.value_or("")).value_or(nlohmann::json());
+  if (!status.is_object() || (status["role"] != "origin" && status["role"] != "standby")) {
+    return kUnreachableRank;
+  }
+  if (status["problem"] != "") return kNotReadyRank;
+  nlohmann::json& epoch = status["epoch"];
+  const bool has_limit = epoch.is_object() && epoch["limit"].is_number_unsigned();
+  return kFirstReadyRank + (has_limit ? epoch["limit"].get<uint64_t>() : 0);
+}
+
+}  // namespace
+
+StatusOr<std::vector<std::string>> ParseOriginUrls(std::string_view url_list) {
+  std::vector<std::string> urls;
+  for (const std::string_view text : SplitText(url_list, ',')) {
+    ZENITH_ASSIGN_OR_RETURN(std::string url, NormalizeUrl(text));
+    if (std::ranges::count(urls, url) == 0) urls.push_back(std::move(url));
+  }
+  if (!urls.empty() && urls.size() <= kMaxOriginCount) return urls;
+  return InvalidArgumentError("{} origin URLs are given; expected 1 to {}", urls.size(),
+                              kMaxOriginCount);
+}
+
+OriginSelector::OriginSelector(std::vector<std::string> urls, const std::stop_token& stop_token)
+    : urls_(std::move(urls)), ranks_(urls_.size()), on_stop_(stop_token, [this] { Cancel(); }) {}
+
+StatusOr<std::unique_ptr<OriginSelector>> OriginSelector::Create(
+    std::string_view url_list, const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(std::vector<std::string> urls, ParseOriginUrls(url_list));
+  std::unique_ptr<OriginSelector> selector(new OriginSelector(std::move(urls), stop_token));
+  if (selector->urls_.size() > 1) ZENITH_RETURN_IF_ERROR(selector->StartPolling());
+  return selector;
+}
+
+Status OriginSelector::StartPolling() {
+  ZENITH_ASSIGN_OR_RETURN(http_, HttpClient::Create());
+  for (size_t index = 0; index < urls_.size(); ++index) {
+    threads_.emplace_back(std::bind_front(&OriginSelector::PollServer, this, index));
+  }
+  MutexLock lock(mutex_);
+  const auto is_complete = [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return std::ranges::count(ranks_, std::optional<uint64_t>()) == 0;
+  };
+  changed_.wait(lock, [&]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return highest_rank_ >= kFirstReadyRank || is_complete();
+  });
+  // The first may have been replaced without knowing it.
+  changed_.wait_for(lock, kLateOriginStatusTimeout, is_complete);
+  return OkStatus();
+}
+
+void OriginSelector::PollServer(size_t index, const std::stop_token& stop_token) {
+  do {
+    const uint64_t rank = FetchRank(*http_, urls_[index], stop_token);
+    if (!stop_token.stop_requested()) RecordRank(index, rank);
+  } while (SleepUnlessStopped(kOriginStatusInterval, stop_token));
+}
+
+void OriginSelector::RecordRank(size_t index, uint64_t rank) {
+  std::stop_source replaced_source(std::nostopstate);
+  MutexLock lock(mutex_);
+  ranks_[index] = rank;
+  // It never returns to an earlier epoch, but may move to another URL of the same one.
+  const uint64_t selected_rank = ranks_[selected_index_].value_or(kUnreachableRank);
+  if (rank >= highest_rank_ && rank > selected_rank && !is_cancelled_) {
+    selected_index_ = index;
+    replaced_source = std::exchange(selection_stop_source_, {});
+  }
+  highest_rank_ = std::max(highest_rank_, rank);
+  changed_.notify_all();
+  lock.unlock();
+  replaced_source.request_stop();
+}
+
+void OriginSelector::Cancel() {
+  MutexLock lock(mutex_);
+  is_cancelled_ = true;
+  std::stop_source source = selection_stop_source_;
+  lock.unlock();
+  source.request_stop();
+}
+
+OriginSelector::Selection OriginSelector::GetSelection() const {
+  const MutexLock lock(mutex_);
+  return {urls_[selected_index_], selection_stop_source_.get_token()};
+}
+
+StatusOr<std::string> FindCurrentOrigin(std::string_view url_list) {
+  ZENITH_ASSIGN_OR_RETURN(const auto selector, OriginSelector::Create(url_list, {}));
+  return selector->GetSelection().url;
+}
+
+}  // namespace zenith

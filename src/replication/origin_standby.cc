@@ -1,0 +1,144 @@
+// A standby is an origin whose recovery stops before it proposes an epoch, and starts again, for as
+// long as the replicas hear from another origin. Times decide only when it proposes: the takeover
+// is an ordinary recovery.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "replication/origin_rules.h"
+
+namespace zenith::replication {
+namespace {
+
+// The replicas measure the first half of the takeover timeout, and the standby the second. So the
+// origin has time to reach replicas that return from a pause or a partition.
+bool HasLostOrigin(const OriginState& state, const NodeStatus& status) {
+  return status.origin_silence >= state.config.takeover_timeout / 2;
+}
+
+// Voters hold every confirmed revision however many disks are old. All replicas together may not,
+// if the only other copy is on the lost origin.
+bool HasVoterMajority(size_t replica_count, std::span<const NodeResponse> responses) {
+  const size_t voter_count = std::ranges::count_if(
+      responses, [](const NodeResponse& response) { return response.status.is_voter; });
+  return voter_count >= GetMajority(replica_count);
+}
+
+// Returns why the standby could not take over if the origin were lost now, or an empty string.
+std::string DescribeObstacle(const RecoveryState& recovery) {
+  if (recovery.lists.HasChanged()) {
+    return fmt::format("its --replica options differ from the origin's, [{}]",
+                       fmt::join(recovery.lists.ListPrevious().back(), ", "));
+  }
+  std::vector<NodeResponse> responses = recovery.query.responses;
+  std::erase_if(responses,
+                [](const NodeResponse& response) { return !response.status.origin_silence; });
+  if (HasQuorumInEach(recovery.lists.ListPrevious(), responses, HasVoterMajority)) return "";
+  return "no majority of the replicas are voters with a version after 0.4.0; if no origin will "
+         "return, restart this one without --standby";
+}
+
+}  // namespace
+
+void BecomeStandby(OriginState& state, Transition& transition) {
+  NodeRecord& record = transition.record();
+  // Without --standby, nothing shows that the successor is not a thief of the signing key.
+  if (state.is_intact && !state.config.is_standby && !record.review) {
+    const uint64_t revision = transition.head()->manifest.revision;
+    record.review = {revision, revision};
+  }
+  if (record.role == Role::kOrigin) record.role = Role::kMirror;
+  state.is_standby = true;
+  state.is_intact = false;
+  state.readiness = UnavailableError("the standby is starting");
+}
+
+bool IsDemotedBy(const OriginState& state, const NodeStatus& status) {
+  return state.config.is_standby || !status.origin_url.empty();
+}
+
+void YieldToSuccessor(OriginState& state, Transition& transition, const std::string& url,
+                      const NodeStatus& status) {
+  state.phase = OriginPhase::kReplaced;
+  state.is_serving = false;
+  state.is_demoted = IsDemotedBy(state, status);
+  state.readiness =
+      state.is_demoted
+          ? UnavailableError("another origin has taken over replica {}; becoming its standby", url)
+          : FailedPreconditionError(
+                "another origin has taken over replica {}; stop one of the two, and restart the "
+                "other",
+                url);
+  transition.Log(state.is_demoted ? LogLevel::kWarning : LogLevel::kError,
+                 std::string(GetMessage(state.readiness)));
+}
+
+const NodeResponse* FindRunningSuccessor(const OriginState& state) {
+  const RecoveryState& recovery = *state.recovery;
+  const std::vector<NodeResponse>& responses = recovery.query.responses;
+  const auto latest = std::ranges::max_element(responses, {}, [](const NodeResponse& response) {
+    return response.status.epoch.value_or(Epoch()).limit;
+  });
+  if (state.is_standby || recovery.is_forced || latest == responses.end()) return nullptr;
+  const NodeStatus& status = latest->status;
+  const auto is_later_than = [&](const std::optional<Epoch>& own) {
+    return !own || (status.epoch->id != own->id && status.epoch->limit > own->replaceable_limit);
+  };
+  const bool is_successor = status.epoch && is_later_than(recovery.proposal) &&
+                            (!state.is_intact || is_later_than(recovery.own_epoch));
+  return is_successor && IsDemotedBy(state, status) &&
+                 (state.config.is_standby || !HasLostOrigin(state, status))
+             ? &*latest
+             : nullptr;
+}
+
+bool ShouldTakeOver(OriginState& state, const Transition& transition) {
+  const RecoveryState& recovery = *state.recovery;
+  std::vector<NodeResponse> responses = recovery.query.responses;
+  std::erase_if(responses, [&](const NodeResponse& response) {
+    const bool holds_proposal =
+        recovery.proposal && CountEpochHolders({&response, 1}, *recovery.proposal) > 0;
+    return !holds_proposal && !HasLostOrigin(state, response.status);
+  });
+  if (recovery.lists.HasChanged() ||
+      !HasQuorumInEach(recovery.lists.ListPrevious(), responses, HasVoterMajority)) {
+    state.origin_loss_time.reset();
+    return false;
+  }
+  if (!state.origin_loss_time) state.origin_loss_time = transition.now();
+  return transition.now() - *state.origin_loss_time >= state.config.takeover_timeout / 2;
+}
+
+// A revision that only a minority holds may be forged, or have a key change that gets lost.
+void KeepConfirmedRevisions(RecoveryState& recovery) {
+  std::vector<NodeResponse>& responses = recovery.query.responses;
+  recovery.obstacle = DescribeObstacle(recovery);
+  const auto get_revision = [](const NodeResponse& response) { return response.status.revision; };
+  std::ranges::sort(responses, std::greater(), get_revision);
+  const size_t quorum = GetConfirmationQuorum(recovery.lists.configured().size());
+  const std::optional<uint64_t> revision =
+      responses.size() >= quorum ? get_revision(responses[quorum - 1]) : std::nullopt;
+  std::erase_if(responses,
+                [&](const NodeResponse& response) { return get_revision(response) > revision; });
+}
+
+void FinishFollowing(OriginState& state, Transition& transition, const StatusQueryResult& synced) {
+  const RecoveryState finished = *std::move(state.recovery);
+  std::string problem = finished.obstacle;
+  if (synced.responses.size() < finished.query.responses.size()) problem = synced.errors.back();
+  state.is_in_sync = problem.empty();
+  const Status readiness =
+      state.is_in_sync
+          ? UnavailableError("this is a standby, which takes over once the origin is lost")
+          : UnavailableError("this standby cannot take over: {}", problem);
+  if (std::exchange(state.readiness, readiness) != readiness) {
+    transition.Log(state.is_in_sync ? LogLevel::kInfo : LogLevel::kWarning,
+                   std::string(GetMessage(readiness)), readiness);
+  }
+  StartRecovery(state, transition);
+  state.recovery->skipped_revision = finished.skipped_revision;
+  state.recovery->start_time = transition.now() + kStandbyPollInterval +
+                               1ms * (state.config.first_epoch_id % kStandbyPollInterval.count());
+}
+
+}  // namespace zenith::replication
