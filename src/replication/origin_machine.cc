@@ -72,8 +72,9 @@ void BecomeReady(OriginState& state, Transition& transition) {
   }
   state.recovery.reset();
   state.is_intact = true;
+  // Until a revision supersedes them, replicas adopt the unconfirmed ones of a former origin.
+  state.gap_deadline = transition.now() + (state.is_standby ? Duration(0) : kGapRevisionDelay);
   state.is_standby = state.is_in_sync = false;
-  state.gap_deadline = transition.now() + kGapRevisionDelay;
   // After abandoning revisions, the origin serves again once an empty revision supersedes them.
   state.is_serving |= head_revision >= state.revision_before_loss;
 }

@@ -131,11 +131,24 @@ def _list_holders(timeline: Timeline, failure: ReadFailure) -> set[str]:
         for number in (first_revision, last_revision)))
 
 
+def _is_lost(timeline: Timeline, revision: int) -> bool:
+    """Returns whether no confirmation covers `revision`, and a later epoch has skipped past it."""
+    last_revision = revision
+    while last_revision + 1 in timeline.versions:
+        last_revision += 1
+    return last_revision < timeline.revisions[-1] and not any(
+        update.confirmed and revision <= (update.revision or 0) <= last_revision
+        for update in timeline.history.get_events(Update))
+
+
 def check_io_errors(timeline: Timeline, counts: Counts) -> Iterator[Violation]:
     """Checks that no read or job start fails while a reachable replica holds its revision."""
     routes = {route.mount: route for route in timeline.history.get_events(Route)}
     for failure in _list_failures(timeline):
         if failure.error not in IO_ERRORS or failure.mount not in routes:
+            continue
+        if (f"revision {failure.revision} is not retained" in failure.message
+                and _is_lost(timeline, failure.revision or 0)):
             continue
         for replica in sorted(_list_holders(timeline, failure)):
             if _is_reachable(timeline, routes[failure.mount], replica,

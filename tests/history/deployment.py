@@ -23,6 +23,7 @@ AREA_COUNT = 2
 REPLICA_COUNT = 3
 LIFETIME_S = 5
 SYNC_INTERVAL_S = 1
+TAKEOVER_TIMEOUT_S = 4
 WAN_ROUND_TRIP_S = 0.01
 
 
@@ -93,6 +94,17 @@ class Deployment(contextlib.ExitStack):
                     "--upstream", self.add_links([replica.name], upstreams, WAN_ROUND_TRIP_S)))
         for site in SITES:
             self._add_site(site, replicas)
+
+    def add_standby(self) -> None:
+        """Gives both servers --standby. The first start of "origin" finds no other origin."""
+        origin, standby = self.nodes["origin"], self._add_node("standby", "origin")
+        self._set_server_arguments(standby, *origin.arguments[origin.arguments.index("--key"):])
+        replica_names = [replica.name for replica in self.list_nodes("replica")]
+        for node in (origin, standby):
+            url = self.add_links(replica_names, [node], WAN_ROUND_TRIP_S)[0].url
+            node.arguments += ["--standby", "--url", url, "--trust", str(self.trust_key),
+                               "--takeover-timeout", f"{TAKEOVER_TIMEOUT_S}s"]
+        self.origin_url += "," + self.add_links(["publisher"], [standby], 0.0)[0].url
 
     def start_servers(self) -> None:
         """Starts the servers, and the auditors of the origin and the replicas."""

@@ -26,6 +26,7 @@ from .publisher import AreaPublisher
 from .reader import ReaderOptions, record_job
 from .schedule import PlannedFault, generate_rounds
 from .source_faults import move_replicas, pause_primary_proxies
+from .takeovers import TakeoverInjector
 from .upgrade import Programs, upgrade_all_programs
 
 PUBLISH_INTERVAL_S = 0.1
@@ -46,6 +47,7 @@ class RunOptions:
     switch_count: int = 0
     long_fault_probability: float = 0.0
     old_binary: Optional[Path] = None  # A rolling upgrade from it precedes the faults.
+    takeover_count: int = 0  # A standby takes over this often before the faults.
 
 
 class Driver:
@@ -72,6 +74,7 @@ class Driver:
                             upgrade_all_programs(self._programs, deployment, self._injector,
                                                  random.Random(self._options.seed))
                         with self._run_purges() as leaks:
+                            self._inject_takeovers(leaks)
                             self._inject_faults()
                     leaks.record_remaining_copies(
                         deployment.list_nodes("origin", "replica", "proxy"))
@@ -93,6 +96,8 @@ class Driver:
     def _start_cluster(self) -> None:
         deployment = self._deployment
         deployment.create_nodes(format_version=1 if self._options.old_binary else 2)
+        if self._options.takeover_count:
+            deployment.add_standby()
         self._publishers = [
             AreaPublisher(deployment.origin_url, deployment.keys / "publisher.key", area,
                           self._directory / "sources" / str(area), self._log)
@@ -120,7 +125,8 @@ class Driver:
     def _publish_every_area(self) -> int:
         """Returns the last confirmed revision, once every replica serves it."""
         revision = max(publisher.publish_until_confirmed() for publisher in self._publishers)
-        for auditor in self._deployment.auditors.values():
+        auditors = self._deployment.auditors
+        for auditor in (auditors[name] for name in auditors if name != "standby"):
             wait_until(lambda: auditor.last_served and auditor.last_served.revision >= revision,
                        f"revision {revision} on every server")
         return revision
@@ -185,6 +191,15 @@ class Driver:
         """Returns the number of times that the readers have seen a live mount move forward."""
         return sum(path.read_bytes().count(b'"is_switch":true')
                    for path in self._directory.glob("mount-*.jsonl"))
+
+    def _inject_takeovers(self, leaks: LeakTracker) -> None:
+        if self._options.takeover_count:
+            takeovers = TakeoverInjector(self._deployment, self._injector)
+            takeovers.run_takeovers(
+                self._options.takeover_count, random.Random(self._options.seed),
+                lambda: sum(len(publisher.confirmed_revisions) for publisher in self._publishers))
+            leaks.keep_first_origin()
+            takeovers.remove_standby()
 
     def _inject_faults(self) -> None:
         options = self._options

@@ -205,7 +205,7 @@ class FaultInjector:
                               for replica in self._deployment.list_nodes("replica"))
         if lost_disk_count <= REPLICA_COUNT // 2:
             return
-        if b"a majority of the replicas have an empty" in _fetch_path(origin, "/status"):
+        if b"a majority of the replicas have an empty" in fetch_path(origin, "/status"):
             start = get_time()
             self.stop_node(origin, graceful=True)
             self.start_node(origin)
@@ -218,12 +218,12 @@ class FaultInjector:
         def is_recovered() -> bool:
             self._restart_origin_on_request()
             for object_hash in event.damaged_objects:
-                _fetch_path(node, f"/objects/{object_hash[:2]}/{object_hash[2:]}")
+                fetch_path(node, f"/objects/{object_hash[:2]}/{object_hash[2:]}")
             auditor.request_full_audit()
             served = auditor.last_served
             if served is None or served.start < event.end or not served.is_full_audit:
                 return False
-            status = json.loads(_fetch_path(node, "/status"))
+            status = json.loads(fetch_path(node, "/status"))
             is_caught_up = status["voter"] if served.is_replica else not status["problem"]
             return is_caught_up and not served.missing_objects
 
@@ -233,7 +233,7 @@ class FaultInjector:
             event.end = get_time()
 
 
-def _fetch_path(node: Node, path: str) -> bytes:
+def fetch_path(node: Node, path: str) -> bytes:
     connection = http.client.HTTPConnection(LOOPBACK_HOST, node.port, timeout=HANG_TIMEOUT_S)
     with contextlib.closing(connection):
         connection.request("GET", path)

@@ -37,6 +37,10 @@ class LeakTracker:
         self._lock = threading.Lock()
         directory.mkdir()
 
+    def keep_first_origin(self) -> None:
+        """Later purges neither use nor wait for the standby."""
+        self._arguments[1] = str(self._arguments[1]).split(",")[0]
+
     def create_file(self) -> Path:
         """Returns a file that holds its random name, and can be a delta of the previous one."""
         path = self._directory / random.randbytes(32).hex()

@@ -11,6 +11,7 @@ from .driver import Driver, RunOptions
 from .events import Fault, load_history
 from .nodes import Node
 from .schedule import PlannedFault, generate_rounds, list_fault_cases
+from .takeovers import TAKEOVER_FAULTS
 
 SEED = 1
 CASES = list_fault_cases({"origin", "replica", "proxy", "mount"})
@@ -53,6 +54,18 @@ def test_promises_hold_when_most_replicas_lose_their_disks(tmp_path, monkeypatch
     assert not report.violations, str(report)
     injected = {(fault.node, fault.kind) for fault in history.get_events(Fault)}
     assert ("origin", "terminate") in injected
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the disks of the nodes are tmpfs mounts")
+@pytest.mark.real_time
+def test_promises_hold_across_takeovers(tmp_path, monkeypatch):
+    monkeypatch.setattr(Driver, "_inject_faults", lambda _: None)
+    directory = tmp_path / "run"
+    Driver(RunOptions(SEED, directory, fault_count=0, takeover_count=len(TAKEOVER_FAULTS))).run()
+    history = load_history(directory.glob("*.jsonl"))
+    report = check_history(history)
+    assert not report.violations, str(report)
+    assert {fault.kind for fault in history.get_events(Fault)} >= set(TAKEOVER_FAULTS)
 
 
 def test_schedule_depends_only_on_the_seed():
