@@ -267,6 +267,7 @@ class ReplicationImpl final : public Replication {
                              {.trusted_root = options_.trusted_root,
                               .own_signing_keys = ListPublicKeys(),
                               .extra_source_urls = options_.upstream_urls,
+                              .stripes_first_sync = true,
                               .stop_token = stop_token_,
                               .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
   Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};

@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "catalog/revision_index.h"
 #include "replica/record_file.h"
+#include "replica/striped_fetcher.h"
 #include "replica/tuning.h"
 #include "replica/verified_head.h"
 #include "replication/sync_order.h"
@@ -188,9 +189,16 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   std::atomic<uint64_t> object_count = 0;
   std::atomic<uint64_t> byte_count = 0;
   ByteBudget budget(options_.parallel_request_count * replica_tuning::kBytesInFlightPerRequest);
+  const bool is_striped =
+      options_.stripes_first_sync && previous_head == nullptr && source_urls_.size() > 1;
+  ZENITH_ASSIGN_OR_RETURN(const auto stripes,
+                          StripedFetcher::Create(is_striped ? source_urls_ : ReplicaUrls(),
+                                                 options_.parallel_request_count));
+  const std::stop_callback on_stop(options_.stop_token, [&] { stripes->Stop(); });
   const auto fetch_object = [&](const ObjectRef& object) {
     budget.Acquire(object.size);
-    StatusOr<std::string> bytes = FetchObject(object);
+    StatusOr<std::string> bytes = stripes->GetObject(object);
+    if (!bytes.ok()) bytes = FetchObject(object);
     if (!bytes.ok() && fallback_loader_) bytes = fallback_loader_(object);
     budget.Release(object.size);
     if (!bytes.ok()) return bytes;

@@ -29,6 +29,7 @@ struct SynchronizerOptions {
   std::optional<PublicKey> trusted_root;
   std::vector<PublicKey> own_signing_keys;
   std::vector<std::string> extra_source_urls;  // Of objects, after those that each call names.
+  bool stripes_first_sync = false;             // An empty repository uses all sources at once.
   int parallel_request_count = kDefaultParallelRequestCount;
   std::stop_token stop_token;
   // Called after each commit.
@@ -103,7 +104,7 @@ class Synchronizer {
       std::string_view manifest_text, const Manifest& manifest,
       std::span<const EpochHistory> peer_histories) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status VerifyManifestOf(const std::string& url, const NodeStatus& status);
-  Status FetchAndCommit(std::string_view manifest_text);
+  Status FetchAndCommit(std::string_view manifest_text) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Repository& repository_;
   const SynchronizerOptions options_;

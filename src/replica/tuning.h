@@ -88,4 +88,10 @@ inline constexpr Duration kMaxRevisionWait = 10s;
 inline constexpr Duration kSupersededBundleLifetime = 1h;
 inline constexpr uint64_t kMaxSupersededBundleBytes = 512 * kMiB;
 
+// The first copy of an origin, from all replicas.
+
+// A source that stalls holds up its share of the requests for this long, once per retry delay.
+inline constexpr Duration kStripedFetchTimeout = 5s;
+inline constexpr Duration kStripedSourceRetryDelay = 1min;
+
 }  // namespace zenith::replica_tuning
