@@ -37,6 +37,9 @@ inline constexpr size_t kPresenceCacheObjectCount = 4096;
 // The buffers for scanning the log and for streaming a sorted run.
 inline constexpr size_t kLogScanBufferBytes = kMiB;
 inline constexpr size_t kRunBufferPairCount = 16384;
+// A rebuild indexes this many catalogs at once, out of the next ones at each level of its walk.
+inline constexpr int kMaxIndexThreadCount = 8;
+inline constexpr size_t kIndexLookaheadCount = 32;
 // Fewer levels per merge would rewrite each pair more often; more would slow lookups down.
 inline constexpr size_t kMinMergeLevelCount = 3;
 
