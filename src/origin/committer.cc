@@ -155,8 +155,8 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
     draft.manifest.purge_revision = revision;
   } else if (!request.dry_run) {
     ZENITH_RETURN_IF_ERROR(ReconcilePurgeList(std::bind_front(&Committer::LoadObject, this),
-                                              repository_, request.change_set.base_revision,
-                                              draft));
+                                              repository_, request.checked_catalogs,
+                                              request.change_set.base_revision, draft));
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<Reference> content,
                           ListNamedContent(std::bind_front(&Committer::LoadObject, this),
@@ -177,7 +177,8 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   // Replication::Commit syncs too, but a failure here is certain to have committed nothing.
   ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
   if (lifetime_seconds_) draft.manifest.lifetime_seconds = *lifetime_seconds_;
-  const Status status = replication_.get()->Commit(EncodeManifest(draft.manifest, signing_key));
+  const Status status = replication_.get()->Commit(EncodeManifest(draft.manifest, signing_key),
+                                                   request.checked_catalogs);
   if (absl::IsNotFound(status)) return status;
   if (!status.ok()) return Status(StatusCode::kUnknown, status.message());
 

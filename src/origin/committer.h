@@ -23,6 +23,7 @@ struct CommitRequest {
   bool dry_run = false;
   uint64_t purge_revision = 0;  // Of the manifest at which the content was prepared.
   uint64_t start_revision = 0;  // The current one when the publisher's command began.
+  CheckedCatalogs checked_catalogs;
 };
 
 // Thread-safe. The references must outlive it.

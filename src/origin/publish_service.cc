@@ -222,6 +222,7 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
     if (!session.dry_run) {
       MarkDecayedObjects(storage_.objects, dependencies_.repository.GetHead()->manifest,
                          commit.change_set);
+      commit.checked_catalogs = session.verifier->CheckLargeTrees();
     }
     ZENITH_ASSIGN_OR_RETURN(reply, dependencies_.committer.Commit(commit));
     session.copier->Stop();

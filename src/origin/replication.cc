@@ -90,7 +90,7 @@ class ReplicationImpl final : public Replication {
     return UnavailableError("{}", revision.status());
   }
 
-  Status Commit(std::string_view manifest_text) override {
+  Status Commit(std::string_view manifest_text, const CheckedCatalogs& checked_catalogs) override {
     ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
     const auto check_revision = [&](const OriginState& state) {
       ZENITH_RETURN_IF_ERROR(replication::CheckReady(state));
@@ -101,10 +101,10 @@ class ReplicationImpl final : public Replication {
     };
     ZENITH_RETURN_IF_ERROR(machine_.DispatchIf(check_revision, replication::CommitStarted()));
     replication::CommitFinished finished;
-    Status status = StoreManifest(manifest_text);
+    Status status = StoreManifest(manifest_text, checked_catalogs);
     if (!status.ok() && MayBeStored(manifest.revision)) {
       finished.used_revision = manifest.revision;
-      status = StoreManifest(manifest_text);
+      status = StoreManifest(manifest_text, checked_catalogs);
     } else if (!status.ok() && !HasReplicas()) {
       RemovePendingManifest(repository_).IgnoreError();
     }
@@ -157,7 +157,7 @@ class ReplicationImpl final : public Replication {
  private:
   bool HasReplicas() const { return !options_.replica_urls.empty(); }
 
-  Status StoreManifest(std::string_view manifest_text) {
+  Status StoreManifest(std::string_view manifest_text, const CheckedCatalogs& checked_catalogs) {
     // A rewritten catalog also references the content of unchanged entries.
     const auto repair_object = [this](const ObjectRef& object) -> StatusOr<std::string> {
       if (repairer_.Repair(object.hash).ok()) return repository_.objects().Get(object);
@@ -169,7 +169,8 @@ class ReplicationImpl final : public Replication {
     };
     return repository_.Commit(manifest_text, {.fetch_object = repair_object,
                                               .ignore_irreparable_objects = true,
-                                              .check_objects = store_pending});
+                                              .check_objects = store_pending,
+                                              .checked_catalogs = &checked_catalogs});
   }
 
   // After a failure that follows the rename, a web server may have served the manifest's file.

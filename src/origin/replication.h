@@ -90,7 +90,8 @@ class Replication {
   virtual StatusOr<uint64_t> AllocateRevision() = 0;
 
   // Repository::Commit for the allocated number, after which the replicas are watched for it.
-  virtual Status Commit(std::string_view manifest_text) = 0;
+  virtual Status Commit(std::string_view manifest_text,
+                        const CheckedCatalogs& checked_catalogs) = 0;
 
   // Returns true once ceil(R/2) replicas serve `revision`, which may stem from an earlier start, or
   // a successor. Returns false after `timeout` or Stop(). Do not hold the commit lock meanwhile.

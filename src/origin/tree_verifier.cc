@@ -137,6 +137,32 @@ StatusOr<bool> TreeVerifier::WaitUntilVerified(std::span<const ObjectRef> root_c
   return true;
 }
 
+CheckedCatalogs TreeVerifier::CheckLargeTrees() {
+  const auto head = repository_.GetHead();
+  CheckedCatalogs checked{.purge_revision = head->manifest.purge_revision};
+  MutexLock lock(mutex_);
+  if (present_objects_.size() < origin_tuning::kMinPrecheckedObjectCount) return {};
+  const std::vector<ObjectRef> objects(present_objects_.begin(), present_objects_.end());
+  for (const auto& [catalog, state] : catalogs_) {
+    if (state.is_running || !state.status.ok() || state.is_committed) continue;
+    std::vector<Reference>& shards = checked.shards_by_catalog[catalog];
+    for (const Shard& shard : state.shards) shards.push_back({ObjectKind::kCatalog, shard.catalog});
+  }
+  lock.unlock();
+  ObjectStore& store = storage_.objects;
+  const auto check_presence = [&](size_t index) {
+    const ObjectRef& object = objects[index];
+    return store.Contains(object).value_or(false) &&
+                   !IsPackPurged(storage_.reader, head->manifest, object.hash).value_or(true)
+               ? OkStatus()
+               : NotFoundError("object {} is absent or purged", object.hash);
+  };
+  const bool is_complete =
+      store.Sync(store.GetLostObjectCount()).ok() &&
+      RunInParallel(objects.size(), origin_tuning::kDecayDetectionThreadCount, check_presence).ok();
+  return is_complete ? checked : CheckedCatalogs();
+}
+
 void TreeVerifier::MarkTreesCommitted(std::span<const ObjectRef> root_catalogs) {
   std::vector<ObjectRef> packs;
   std::vector<ObjectRef> new_catalogs;

@@ -48,6 +48,11 @@ class TreeVerifier {
   StatusOr<bool> WaitUntilVerified(std::span<const ObjectRef> root_catalogs,
                                    MonotonicTime deadline);
 
+  // Flushes the objects of a large publish and checks their presence, so that its commit need not
+  // read them under the lock. The result is empty for a small one, or if any object is absent or
+  // purged.
+  CheckedCatalogs CheckLargeTrees();
+
   // Call once the verified `root_catalogs` are committed: lets other publishes reuse their packs.
   void MarkTreesCommitted(std::span<const ObjectRef> root_catalogs);
 

@@ -26,6 +26,8 @@ inline constexpr uint64_t kMinParallelFileBytes = 16 * kMiB;
 // Bounds the delay of a change that names more stored content than can be hashed in this time.
 inline constexpr Duration kDecayDetectionTimeout = 10s;
 inline constexpr int kDecayDetectionThreadCount = 8;
+// A commit checks a smaller publish under the lock, within some milliseconds.
+inline constexpr size_t kMinPrecheckedObjectCount = 512;
 
 // The content index.
 

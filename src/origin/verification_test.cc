@@ -3,6 +3,7 @@
 
 #include "format/catalog_codec.h"
 #include "origin/testing/test_origin.h"
+#include "origin/tuning.h"
 
 namespace zenith {
 namespace {
@@ -219,6 +220,25 @@ TEST_F(VerificationTest, RebuildsALostIndexFromAllRetainedRevisions) {
   ASSERT_OK(RestartOrigin());
   EXPECT_THAT(FindCopies("two"), ElementsAre(large.extents[1]));
   EXPECT_THAT(FindCopies("three"), ElementsAre(small.extents[0]));
+}
+
+TEST_F(VerificationTest, LargePublishIsCompleteOrRefused) {
+  std::vector<Entry> files;
+  for (size_t index = 0; index < origin_tuning::kMinPrecheckedObjectCount; ++index) {
+    files.push_back(upload_.AddFile(fmt::format("{:04}", index), {std::to_string(index)}));
+  }
+  const ObjectRef root = upload_.AddDirectory(files);
+  const std::unique_ptr<OriginClient> client = Begin();
+  ASSERT_OK(client->Upload(upload_.objects()));
+  // This commit flushes the uploads.
+  ASSERT_OK(Publish(*Begin(), {"other"}, {{"file", "other"}}));
+  ASSERT_TRUE(std::filesystem::remove(GetObjectFilePath(upload_.objects().front().ref.hash)));
+  EXPECT_THAT(client->Commit({Operation::MakePut({"large"}, root)}),
+              HasError(StatusCode::kNotFound, ""));
+  const std::unique_ptr<OriginClient> second_client = Begin();
+  ASSERT_OK(second_client->Upload(upload_.objects()));
+  ASSERT_OK(second_client->Commit({Operation::MakePut({"large"}, root)}));
+  EXPECT_EQ(ReadTree().value().size(), files.size() + 1);
 }
 
 TEST_F(VerificationTest, ReservesTheControlDirectoryAtTheRootOnly) {

@@ -84,6 +84,14 @@ std::optional<Hash> FindFirstKeyList(ObjectStore& objects, const ObjectRef& newe
 
 }  // namespace
 
+const std::vector<Reference>* CheckedCatalogs::FindShards(const Reference& reference,
+                                                          const Manifest& manifest) const {
+  if (reference.kind != ObjectKind::kCatalog || manifest.purge_revision != purge_revision)
+    return nullptr;
+  const auto found = shards_by_catalog.find(reference.object);
+  return found == shards_by_catalog.end() ? nullptr : &found->second;
+}
+
 Repository::Repository(FileSystem* file_system, const std::string& directory)
     : file_system_(*file_system),
       directory_(directory),
@@ -284,11 +292,16 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
 
   Mutex completed_mutex;
   std::vector<Reference> completed;
-  const auto visit = [&](const Reference& reference) {
+  const CheckedCatalogs* checked =
+      objects_->GetCorruptCount() == 0 ? options.checked_catalogs : nullptr;
+  const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
     if (reference.kind != ObjectKind::kPack) {
       const MutexLock lock(completed_mutex);
       completed.push_back(reference);
     }
+    if (const auto* shards =
+            checked != nullptr ? checked->FindShards(reference, manifest) : nullptr)
+      return *shards;
     return EnsurePresent(reference, options);
   };
   const auto is_complete = [&](const Reference& reference) {

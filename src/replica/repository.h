@@ -1,6 +1,8 @@
 // A repository directory, as an origin or a replica holds it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <future>
 #include <memory>
@@ -25,6 +27,17 @@ inline std::string GetManifestPath(const std::string& repository_directory) {
   return repository_directory + "/manifest";
 }
 
+// Catalogs that were found durable, intact and not purged, like their packs and extent pages, and
+// are leased.
+struct CheckedCatalogs {
+  // Returns null unless `reference` is one of them, and `manifest` has no later purge.
+  const std::vector<Reference>* FindShards(const Reference& reference,
+                                           const Manifest& manifest) const;
+
+  absl::flat_hash_map<ObjectRef, std::vector<Reference>> shards_by_catalog;
+  uint64_t purge_revision = 0;  // Of the head before the check. A purge ignores leases.
+};
+
 struct RepositoryCommitOptions {
   // Returns the verified bytes of an absent or corrupt object. Unset: such an object is an error.
   ObjectLoader fetch_object;
@@ -36,6 +49,8 @@ struct RepositoryCommitOptions {
   bool ignore_irreparable_objects = false;
   // If set, runs once the new objects are stored. Its error prevents the commit.
   std::function<Status(const Manifest&)> check_objects;
+  // The commit reads nothing for these, unless a purge or a corruption has outdated them.
+  const CheckedCatalogs* checked_catalogs = nullptr;
 };
 
 // DIRECTORY/manifest and DIRECTORY/objects/ are static files that any web server can serve.

@@ -68,6 +68,28 @@ TEST_F(RepositoryTest, CommitCostFollowsTheChangeAcrossRestart) {
   EXPECT_OK(VerifyHead(*repository_));
 }
 
+TEST_F(RepositoryTest, CommitOpensNoCheckedCatalogUnlessAPurgeIsLater) {
+  const std::string manifest = publisher_.Publish({{"a", 1}});
+  const ObjectRef release = publisher_.WriteRelease(1);
+  for (const uint64_t purge_revision : {0, 1}) {
+    Reopen(std::to_string(purge_revision));
+    for (const auto& [hash, bytes] : publisher_.objects().GetObjects()) {
+      ASSERT_OK(repository_->objects().Put(hash, bytes));
+    }
+    ASSERT_OK(repository_->objects().Sync(0));
+    bool was_opened = false;
+    file_system_.SetFaultHook([&](std::string_view, const std::string& path) {
+      was_opened |= path.ends_with(GetObjectPath(release.hash));
+      return OkStatus();
+    });
+    const CheckedCatalogs checked{{{release, {}}}, purge_revision};
+    ASSERT_OK(repository_->Commit(manifest, {.thread_count = 1, .checked_catalogs = &checked}));
+    file_system_.SetFaultHook(nullptr);
+    EXPECT_EQ(was_opened, purge_revision != 0);
+    EXPECT_TRUE(repository_->IsComplete(release));
+  }
+}
+
 TEST_F(RepositoryTest, CommitOnUnflushedCopySurvivesPowerLoss) {
   const std::string manifest = publisher_.Publish({{"a", 1}});
   for (const auto& [hash, bytes] : publisher_.objects().GetObjects()) {

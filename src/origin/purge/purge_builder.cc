@@ -88,7 +88,8 @@ StatusOr<PurgeDraft> PurgeBuilder::Finish(const Manifest& head) {
 }
 
 Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& repository,
-                          uint64_t base_revision, RevisionDraft& draft) {
+                          const CheckedCatalogs& checked_catalogs, uint64_t base_revision,
+                          RevisionDraft& draft) {
   Manifest& manifest = draft.manifest;
   const auto load_object = [&](const ObjectRef& object) -> StatusOr<std::string> {
     const auto found = draft.new_objects.find(object);
@@ -102,6 +103,7 @@ Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& reposito
   const TreeReader reader(load_object);
   std::vector<Hash> packs;
   const auto visit = [&](const Reference& next) -> StatusOr<std::vector<Reference>> {
+    if (const auto* shards = checked_catalogs.FindShards(next, manifest)) return *shards;
     if (next.kind != ObjectKind::kPack) {
       ZENITH_ASSIGN_OR_RETURN(const std::string bytes, load_object(next.object));
       return ListReferences(next.kind, bytes);

@@ -49,6 +49,7 @@ class PurgeBuilder {
 // change from before the purge is a conflict. A later change has uploaded the pack again, which
 // takes it off the list. Costs in proportion to the change.
 Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& repository,
-                          uint64_t base_revision, RevisionDraft& draft);
+                          const CheckedCatalogs& checked_catalogs, uint64_t base_revision,
+                          RevisionDraft& draft);
 
 }  // namespace zenith
