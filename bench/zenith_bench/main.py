@@ -3,9 +3,9 @@
 import argparse
 import sys
 
-from . import (corpus, distributed, lockstep, month, plot, proxy_load, publishing, push_fan_out,
-               replica_sync, report, results, roofline, scale, slow_site, start, start_packs,
-               successor, suite, verify, wan_miss, week)
+from . import (corpus, distributed, lockstep, month, origin_scale, plot, proxy_load, publishing,
+               push_fan_out, replica_sync, report, results, roofline, scale, slow_site, start,
+               start_packs, successor, suite, verify, wan_miss, week)
 from .processes import BenchmarkError
 from .storm import origin_role, proxy_role, summary, worker_role
 
@@ -55,7 +55,9 @@ COMMANDS = {
     "wan-miss": (wan_miss.add_arguments, wan_miss.run_command,
                  "measure the latency and throughput of proxy misses"),
     "scale": (scale.add_arguments, scale.run_command,
-              "measure how costs grow from 100,000 to 900 million entries"),
+              "measure how costs grow up to 20 million distinct files, and over copies of those"),
+    "origin-scale": (origin_scale.add_arguments, origin_scale.run_command,
+                     "measure ten teams' publishes during maintenance and takeovers"),
     "plot": (plot.add_arguments, plot.run_command, "plot start time against worker count"),
     "corpus": (corpus.add_arguments, corpus.run_command, "install the real corpus"),
     "table": (results.add_arguments, results.run_command, "print result files as one table"),

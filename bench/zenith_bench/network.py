@@ -48,28 +48,30 @@ def create_namespace(group: ProcessGroup, name: str) -> Namespace:
                                         ["unshare", "--net", "sh", "-c", script], "ready").pid)
 
 
+def connect_namespaces(group: ProcessGroup, tool: Path, device: str, link: Link,
+                       *ends: tuple[Namespace, str]) -> None:
+    """Starts a delay line with the role network-`device` between two namespaces and addresses."""
+    options = [word for namespace, address in ends
+               for word in ("--namespace", namespace.path, "--address", address)]
+    group.start_server(f"network-{device}", [
+        tool, "delay-line", "--device", device, "--rtt-ms", str(link.round_trip_ms),
+        "--mbit", str(link.mbit_per_s), "--log-requests", *options], "ready")
+
+
 class Network:
     """The calling process is on the workers' side. Without `lan`, so are the proxies."""
 
     def __init__(self, group: ProcessGroup, tool: Path, wan: Link, lan: Link | None) -> None:
         self._group = group
-        self._tool = tool
         self.workers = Namespace(os.getpid())
         self.servers = create_namespace(group, "servers")
         self.proxies = create_namespace(group, "proxies") if lan else self.workers
         self.proxy_address = PROXY_LAN_ADDRESS if lan else "127.0.0.1"
-        self._connect("wan0", wan, (self.proxies, PROXY_WAN_ADDRESS),
-                      (self.servers, SERVER_ADDRESS))
+        connect_namespaces(group, tool, "wan0", wan, (self.proxies, PROXY_WAN_ADDRESS),
+                           (self.servers, SERVER_ADDRESS))
         if lan:
-            self._connect("lan0", lan, (self.workers, WORKER_ADDRESS),
-                          (self.proxies, PROXY_LAN_ADDRESS))
-
-    def _connect(self, device: str, link: Link, *ends: tuple[Namespace, str]) -> None:
-        options = [word for namespace, address in ends
-                   for word in ("--namespace", namespace.path, "--address", address)]
-        self._group.start_server(f"network-{device}", [
-            self._tool, "delay-line", "--device", device, "--rtt-ms", str(link.round_trip_ms),
-            "--mbit", str(link.mbit_per_s), "--log-requests", *options], "ready")
+            connect_namespaces(group, tool, "lan0", lan, (self.workers, WORKER_ADDRESS),
+                               (self.proxies, PROXY_LAN_ADDRESS))
 
     def get_wan_requests(self) -> list[str]:
         """Returns the request target of each HTTP request without a range that crossed the WAN."""
