@@ -1,4 +1,4 @@
-"""Measures ten teams' one-file publishes while a large repository grows, is maintained and fails."""
+"""Measures ten teams' small publishes while a large repository grows, is maintained and fails."""
 
 import argparse
 import concurrent.futures
@@ -46,7 +46,7 @@ class Teams:
 
     def _publish_files(self, team: int, stop: threading.Event) -> list[float]:
         """Returns the seconds of each publish, which are infinite unless it was confirmed."""
-        samples = []
+        samples: list[float] = []
         while not stop.wait(PUBLISH_INTERVAL_S * (1 if samples else team / TEAM_COUNT)):
             name = os.urandom(16).hex()
             self._sources[team].write_text(name)

@@ -8,6 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
+#include "catalog/purge_list.h"
 #include "catalog/revision_index.h"
 #include "cli/lifetime_option.h"
 #include "cli/mount_arguments.h"
@@ -25,6 +26,7 @@ void ReserveFileDescriptors(int count) {
       fcntl(root.get(), F_DUPFD_CLOEXEC, std::min(count, getdtablesize()) - 1));
 }
 
+constexpr int kMaxAttemptCount = 5;
 constexpr int kMaxDefaultThreadCount = 32;
 
 void AddChangeOption(Command& command, PublishRunOptions& options, PathChange::Type type,
@@ -191,8 +193,15 @@ StatusOr<uint64_t> FindSurvivingBase(OriginClient& origin, uint64_t revision) {
   return later == records.begin() ? revision : std::prev(later)->revision;
 }
 
+// What the attempts of one command pass on.
+struct AttemptHistory {
+  std::optional<uint64_t> base_revision;  // Unless the user has named one.
+  bool has_changed_origin = false;        // In the last attempt.
+};
+
 StatusOr<int> AttemptPublish(PublishRunOptions& options,
-                             const std::optional<PathChange>& main_change, MonotonicTime start) {
+                             const std::optional<PathChange>& main_change, MonotonicTime start,
+                             AttemptHistory& history) {
   const PublishOptions& publish = options.publish;
   std::vector<TreePath> paths;
   for (const PathChange& change : publish.changes) paths.push_back(change.path);
@@ -203,11 +212,12 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   if (!client.purge_revision) client.purge_revision = origin->base_manifest().purge_revision;
   if (!client.start_revision) client.start_revision = origin->base_manifest().revision;
 
-  if (options.first_base_revision) {
-    ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
-                            FindSurvivingBase(*origin, *options.first_base_revision));
-    options.publish.review.base_revision = std::to_string(revision);
+  if (history.base_revision && history.has_changed_origin) {
+    ZENITH_ASSIGN_OR_RETURN(history.base_revision,
+                            FindSurvivingBase(*origin, *history.base_revision));
   }
+  if (history.base_revision)
+    options.publish.review.base_revision = std::to_string(*history.base_revision);
 
   PublishStats stats;
   auto result =
@@ -217,10 +227,11 @@ StatusOr<int> AttemptPublish(PublishRunOptions& options,
   const bool is_repack = main_change && main_change->type == PathChange::Type::kRepack;
   // A second attempt must conflict with what others have committed during the first. A repack reads
   // its source from the new revision instead.
-  if (!is_repack && !publish.review.base_revision) {
-    const uint64_t revision = origin->base_manifest().revision;
-    options.publish.review.base_revision = std::to_string(revision);
-    if (origin->HasChangedOrigin()) options.first_base_revision = revision;
+  if (!is_repack && !publish.review.base_revision)
+    history.base_revision = origin->base_manifest().revision;
+  history.has_changed_origin = origin->HasChangedOrigin();
+  if (absl::IsAborted(outcome.status())) {
+    ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(*client.purge_revision, origin->base_manifest()));
   }
   ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, outcome);
 
@@ -322,11 +333,17 @@ StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathCha
   for (const PathChange& change : options.publish.changes) {
     if (change.HasSource()) ZENITH_RETURN_IF_ERROR(CheckSourceHasRawSymlinks(change.source));
   }
-  StatusOr<int> result = AttemptPublish(options, main_change, start);
-  if (!CanStartOver(options.publish, result.status())) return result;
-  fmt::print(stderr, "starting over: {}\n", result.status());
-  const bool may_be_applied = absl::IsUnknown(result.status());
-  result = AttemptPublish(options, main_change, start);
+  AttemptHistory history;
+  StatusOr<int> result = AttemptPublish(options, main_change, start, history);
+  bool may_be_applied = false;
+  // Only a further takeover justifies a third attempt.
+  for (int count = 1; count < (history.has_changed_origin ? kMaxAttemptCount : 2) &&
+                      CanStartOver(options.publish, result.status());
+       ++count) {
+    fmt::print(stderr, "starting over: {}\n", result.status());
+    may_be_applied |= absl::IsUnknown(result.status());
+    result = AttemptPublish(options, main_change, start, history);
+  }
   if (result.ok() || !may_be_applied || absl::IsUnknown(result.status())) return result;
   return MakeUnknownOutcomeError(result.status(), options.commit.client.publish_id);
 }

@@ -13,8 +13,6 @@ struct PublishRunOptions {
   CommitOptions commit;
   PublishOptions publish;  // RunPublish sets its changes.
   bool quiet = false;
-  // Of the first attempt, if a takeover may have dropped it before the second.
-  std::optional<uint64_t> first_base_revision;
   bool omits_uploads = false;  // The change is committed already, and only awaits its confirmation.
   std::vector<PathChange> further_changes;  // From --add, --symlink and --remove.
 };

@@ -244,7 +244,14 @@ StatusOr<std::string> PublishService::PollMaintenance(
   if (key != collection_key_) {
     if (collection_result_.valid() &&
         collection_result_.wait_for(Duration::zero()) != std::future_status::ready) {
-      return FailedPreconditionError("another garbage collection is running, or a purge");
+      if (request.type != RequestType::kPurge) {
+        return FailedPreconditionError("another garbage collection is running, or a purge");
+      }
+      // A purge is urgent, so its client keeps asking until it can start.
+      const std::shared_future<StatusOr<std::string>> other_result = collection_result_;
+      lock.unlock();
+      other_result.wait_for(kMaxRequestWait);
+      return EncodeMessage(CollectReply{});
     }
     std::packaged_task<StatusOr<std::string>(std::stop_token)> packaged_task(std::move(task));
     collection_key_ = key;
