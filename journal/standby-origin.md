@@ -28,6 +28,7 @@ No safety rule depends on these times.
 |---|---|
 | Simulation with forged revisions, seed 472 | A replica whose forged manifest had overwritten a confirmed one still counted as a voter, for an origin on a snapshot. That rule predates the standby. Such a response is no voter's now. |
 | Recorded history | A paused origin woke, and committed a revision that the replicas adopted after the takeover, because the new origin had committed nothing yet. It was unconfirmed, but a key rotation would have blocked the new origin. A standby now commits its empty revision at once, instead of after 10 s. |
+| Cluster tests with paused servers, 1 of 12 runs | A publisher stayed with the former origin for good. It ranked epochs by their limits, and that origin had raised its own to outbid the standby's proposal just before it yielded. |
 | Two reviews by models, with random faults and two standbys | No lost or repeated publish among 1,640 commands. One publish failed because a second takeover hit its only repetition; it now starts over up to four times. |
 
 The simulation covers takeovers with 1 to 5 replicas, snapshots, full disks, key rotations and forged revisions. Each execution without a rotation or forgery ends with a crash, pause or
@@ -36,6 +37,6 @@ partition of the origin, after which a publish must be confirmed within 30 simul
 ## The publisher
 
 A paused origin holds a request for 60 s, and one that is cut off from its replicas answers normally. So errors cannot drive the failover. A command with several URLs polls each
-status, follows the highest epoch limit, and cancels its requests to the former origin.
+status, follows the epoch with the highest first revision, and cancels its requests to the former origin.
 
 [origin-at-scale.md](origin-at-scale.md) has the times.

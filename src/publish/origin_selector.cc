@@ -18,7 +18,8 @@ constexpr uint64_t kUnreachableRank = 0;
 constexpr uint64_t kNotReadyRank = 1;
 constexpr uint64_t kFirstReadyRank = 2;
 
-// Each epoch has a higher limit than those that it replaces, and so a higher rank.
+// An epoch starts above those that it replaces. Its limit proves nothing, because an origin raises
+// that to outbid the proposal of its successor.
 uint64_t FetchRank(HttpClient& http, const std::string& url, const std::stop_token& stop_token) {
   const StatusOr<std::string> body = http.FetchBody({.url = url + std::string(kStatusUrlPath),
                                                      .max_response_bytes = kMiB,
@@ -30,8 +31,8 @@ uint64_t FetchRank(HttpClient& http, const std::string& url, const std::stop_tok
   }
   if (status["problem"] != "") return kNotReadyRank;
   nlohmann::json& epoch = status["epoch"];
-  const bool has_limit = epoch.is_object() && epoch["limit"].is_number_unsigned();
-  return kFirstReadyRank + (has_limit ? epoch["limit"].get<uint64_t>() : 0);
+  const nlohmann::json number = epoch.is_object() ? epoch["first_revision"] : nlohmann::json();
+  return kFirstReadyRank + (number.is_number_unsigned() ? number.get<uint64_t>() : 0);
 }
 
 }  // namespace

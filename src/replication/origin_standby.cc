@@ -77,7 +77,8 @@ const NodeResponse* FindRunningSuccessor(const OriginState& state) {
   const RecoveryState& recovery = *state.recovery;
   const std::vector<NodeResponse>& responses = recovery.query.responses;
   const auto latest = std::ranges::max_element(responses, {}, [](const NodeResponse& response) {
-    return response.status.epoch.value_or(Epoch()).limit;
+    const Epoch epoch = response.status.epoch.value_or(Epoch());
+    return std::pair(epoch.first_revision, epoch.limit);
   });
   if (state.is_standby || recovery.is_forced || latest == responses.end()) return nullptr;
   const NodeStatus& status = latest->status;
