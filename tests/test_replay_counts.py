@@ -185,6 +185,23 @@ def test_a_warm_job_has_its_names_preloaded_after_an_unrelated_publish(cluster, 
     assert get_increase(LAN_BYTES) < BLOCK_BYTES
 
 
+def test_chance_hits_of_a_scattered_job_start_no_replay(cluster):
+    replay_count = "zenith_client_profile_replays_total"
+    contents = {f"lib/{index:02}": generate_content(index, 200_000) for index in range(40)}
+    traced_names, untraced_names = list(contents)[:20], list(contents)[20:]
+    cluster.start_origin()
+    cluster.publish(contents, "/app/v2")
+    post_report(cluster.origin, list_reads("app/v2", contents, traced_names))
+    wait_for_release(cluster, "/app/v2")
+    mount = cluster.start_mount("--no-trace-reports")
+    check_files(mount, contents, untraced_names[:2])
+    wait_until(lambda: 'learned traces of "/app/v2"' in mount.read_log(), "the loaded traces")
+    check_files(mount, contents, untraced_names[2::3] + traced_names[:2])
+    assert wait_for_final_value(mount, replay_count) == 0
+    check_files(mount, contents, traced_names[2:])
+    wait_until(lambda: mount.get_metric(replay_count) > 0, "a replay")
+
+
 def generate_blocks(directory):
     """Returns incompressible files. Each block holds one tiny file, whose name ends in ".a"."""
     sizes = {"a": 600, **dict.fromkeys("bcdef", (BLOCK_BYTES - 600) // 5)}

@@ -145,6 +145,14 @@ def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Name
     return Job(name, tree, commands, release)
 
 
+def create_scattered_job(workspace: Workspace, tree: Tree, release: str) -> Job:
+    """Reads 300 random small files of `release`."""
+    plan = workspace.make_directory("plan") / "plan"
+    directory = tree.directory / release
+    plan.write_text(run_checked([workspace.tool, "plan", directory, *CORPUS_PLANS["scatter"]]))
+    return Job("scatter", tree, [[workspace.tool, "job", directory, plan]], release)
+
+
 def create_job(workspace: Workspace, name: str, arguments: argparse.Namespace) -> Job:
     if name in REAL_JOBS:
         return create_real_job(workspace, name, trees.open_corpus(workspace), name, REAL_JOBS[name])

@@ -3,7 +3,7 @@
 import argparse
 import time
 
-from . import release_pairs, start, successor, workspace
+from . import jobs, release_pairs, start, successor, workspace
 from .deployment import Deployment, deploy_system
 from .jobs import Job
 from .processes import BenchmarkError
@@ -15,12 +15,15 @@ IDLE_BYTES = 100_000
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--pair", choices=release_pairs.PAIR_NAMES, required=True,
+    parser.add_argument("--pair", required=True,
+                        choices=[*release_pairs.PAIR_NAMES, *release_pairs.UPDATE_PAIRS],
                         help="a release and its predecessor")
+    parser.add_argument("--scatter", action="store_true",
+                        help="the job reads 300 random small files, which no trace predicts")
     parser.add_argument("--delay", type=float, nargs="+", default=[1, 15], metavar="SECONDS",
                         help="from the publish to the job (default: %(default)s)")
     start.add_comparison_arguments(parser)
-    parser.set_defaults(wan_rtt_ms=250, wan_mbit=200, lan_rtt_ms=0.3)
+    parser.set_defaults(wan_rtt_ms=250, wan_mbit=200, lan_rtt_ms=0.3, all_programs=False)
 
 
 def wait_for_idle_wan(deployed: Deployment) -> float:
@@ -60,10 +63,13 @@ def run_command(arguments: argparse.Namespace) -> None:
             successor.run_history(deployed, pair.old_jobs[:1])
             wait_for_idle_wan(deployed)
             system.save_site(deployed.site)
+    job = pair.new_jobs[0]
+    if arguments.scatter:
+        job = jobs.create_scattered_job(paths, job.tree, job.tree.releases[0])
     rows = [["system", "delay s", "job s", "LAN MB", "WAN MB with the push"]]
     for delay_s in arguments.delay * arguments.repeats:
         for system in systems:
             with deploy_system(paths, system, arguments) as deployed:
-                figures = measure_job(deployed, system, pair.new_jobs[0], delay_s)
+                figures = measure_job(deployed, system, job, delay_s)
             rows.append([system.label, f"{delay_s:g}", *(f"{value:.1f}" for value in figures)])
     print(format_markdown(rows))

@@ -106,8 +106,9 @@ void JobPlanner::HandleSearchProgress(const ReleaseTracesPtr& traces) {
   if (traces != nullptr) {
     replay_.AddTraces(traces);
     for (ProfileStep& step : std::exchange(untraced_steps_, {})) {
-      if (!traces->FindPath(step.path) || !ReplayStep(step))
-        untraced_steps_.push_back(std::move(step));
+      const bool is_known = traces->FindPath(step.path).has_value();
+      if (!is_known) replay_.ObserveUntracedStep(step);
+      if (!is_known || !ReplayStep(step)) untraced_steps_.push_back(std::move(step));
     }
   }
   if (traces != nullptr ? traces->is_profile : !search_->ShouldDeferHeuristics())

@@ -10,6 +10,13 @@ namespace {
 
 // A process that has looked up this many traced files without reading one has their pages cached.
 constexpr size_t kMinTracedLookupCount = 8;
+// A job that reads scattered files hits a traced one by chance. A program that starts after such
+// reads has its traces replayed after at most this many files.
+constexpr int kMaxUntracedFileExcess = 8;
+
+bool IsFileStart(const ProfileStep& step) {
+  return step.kind == StepKind::kRead && step.offset == 0;
+}
 
 void AppendSteps(const ReleaseTraces& traces, std::span<const uint32_t> units, Profile& steps) {
   for (const uint32_t unit : units) {
@@ -127,6 +134,7 @@ bool JobReplay::IsSparselyTraced(const ProfileStep& read) {
 
 bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   Release* release = FindRelease(step);
+  if (release == nullptr) ObserveUntracedStep(step);
   const bool is_traced = release != nullptr && ObserveTracedStep(*release, step, inferred_steps);
   if (!is_traced) budget_->RecordMiss({.content_bytes = step.length});
   if (active_releases_.empty()) return is_traced;
@@ -134,6 +142,17 @@ bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   Refill();
   if (is_traced && predicts_content_) RequestAhead(*release);
   return is_traced;
+}
+
+void JobReplay::ObserveUntracedStep(const ProfileStep& step) {
+  if (!IsFileStart(step)) return;
+  for (Release& release : releases_) {
+    const std::string& directory = release.traces->release;
+    if (release.is_started || release.traces->is_profile || !step.path.starts_with(directory + "/"))
+      continue;
+    release.untraced_file_excess =
+        std::min(release.untraced_file_excess + 1, kMaxUntracedFileExcess);
+  }
 }
 
 void JobReplay::ObserveHiddenReads(const ReleaseTraces& traces, std::span<const HiddenAccess> reads,
@@ -185,6 +204,10 @@ bool JobReplay::ObserveTracedStep(Release& release, const ProfileStep& step,
     is_miss |= release.replay.ObserveUnit(unit, inferred_units);
   if (is_miss) budget_->RecordMiss({.content_bytes = step.length});
   AppendSteps(traces, inferred_units, inferred_steps);
+  if (IsFileStart(step) && !is_file) ObserveUntracedStep(step);
+  if (IsFileStart(step) && is_file && release.untraced_file_excess > 0)
+    --release.untraced_file_excess;
+  if (release.untraced_file_excess > 0) return false;
   if (is_file && (predicts_content_ || traced_lookup_count_ >= kMinTracedLookupCount)) {
     if (!std::exchange(release.is_started, true)) {
       replay_count.Increment();

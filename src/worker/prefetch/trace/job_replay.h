@@ -40,6 +40,8 @@ class JobReplay {
   // Returns true if a trace holds `step`. Appends to `inferred_steps` those that were hidden by
   // prefetching and that the job has probably taken.
   bool ObserveStep(const ProfileStep& step, Profile& inferred_steps);
+  // Delays the start of the replay of the releases around `step`, which no trace holds.
+  void ObserveUntracedStep(const ProfileStep& step);
   // Like ObserveStep, for the reads of preloaded units of `traces`.
   void ObserveHiddenReads(const ReleaseTraces& traces, std::span<const HiddenAccess> reads,
                           Profile& inferred_steps);
@@ -62,6 +64,8 @@ class JobReplay {
     ReleaseTracesPtr traces;
     TraceReplay replay;
     bool is_started = false;
+    // Until `is_started`: by how many the job's recent untraced files outnumber its traced ones.
+    int untraced_file_excess = 0;
     bool is_exhausted = false;  // Its order has predicted nothing since its last observed file.
     bool are_catalogs_requested = false;  // For the site.
     bool are_catalogs_fetched = false;    // For this worker.
