@@ -4,8 +4,9 @@ import random
 
 import pytest
 
-from harness import wait_until
+from harness import run_zenith, wait_until
 from harness.fault_relay import FaultRelay
+from harness.siblings import is_cached
 from harness.stored_copies import list_copies
 from harness.traces import list_reads, post_report, wait_for_push
 from test_purge import assert_no_copies, purge
@@ -56,6 +57,14 @@ def test_a_push_moves_only_the_traced_files_and_a_purge_erases_them(cluster, wan
 def test_a_push_of_whole_packs_moves_the_other_files_too(cluster, wan):
     proxy = start_proxy_and_push(cluster, wan, "--whole-packs")
     wait_until(lambda: list_cached_names(proxy) == list(CONTENTS), "all files on disk")
+
+
+def test_a_prefetch_completes_a_pack_of_which_the_proxy_has_ranges(cluster, wan):
+    proxy = start_proxy_and_push(cluster, wan)
+    run_zenith("prefetch", wan.url, "--path", "app/v1", "--trust", cluster.trust_key,
+               "--proxy", proxy.url)
+    pack = max(cluster.origin.directory.glob("objects/*/*"), key=lambda path: path.stat().st_size)
+    assert is_cached(proxy, f"/{pack.relative_to(cluster.origin.directory)}", pack.stat().st_size)
 
 
 def test_a_worker_has_a_corrupt_range_replaced(cluster, wan):

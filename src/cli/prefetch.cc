@@ -120,7 +120,9 @@ Status Prefetch(const PrefetchOptions& options) {
   if (options.only_proxies && !has_proxies) {
     return FailedPreconditionError("the mount at {} uses no proxy", Quote(located.mount_point));
   }
-  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(located.options.fetch));
+  FetcherOptions fetch_options = located.options.fetch;
+  fetch_options.needs_whole_packs = true;  // CacheWarmer requests one block of each pack.
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(fetch_options));
   ZENITH_ASSIGN_OR_RETURN(const ObjectRef root, FindRoot(*fetcher, located));
   const WarmingTarget target{root, located.path, options.only_profiles};
   CacheWarmer warmer(*fetcher);

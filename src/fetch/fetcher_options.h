@@ -33,6 +33,9 @@ struct FetcherOptions {
   // An upper bound; the number follows the link's rate.
   size_t max_concurrent_fetches = 256;
 
+  // A proxy answers the request for a range only once it holds the whole pack.
+  bool needs_whole_packs = false;
+
   // Told of every failed request, also if a later one succeeds. Runs on the network thread.
   std::function<void(const Status&)> on_request_error;
   // Told of an object that the sources have not delivered, before each callback with that error.

@@ -108,7 +108,8 @@ void RoutePolicy::StartAttempt(Route route) {
     const bool is_zenith_proxy = selector_.IsZenithProxy(route.proxy);
     attempt->is_speculative = is_zenith_proxy && !is_demand_;
     AddFetchHeader(
-        {request_.max_bytes, context_.worker_id(), attempt->is_speculative, is_zenith_proxy},
+        {request_.max_bytes, context_.worker_id(), attempt->is_speculative, is_zenith_proxy,
+         context_.options().needs_whole_packs ? PackNeed::kWhole : PackNeed::kRange},
         request.headers);
   }
   if (request_.IsAuxiliary()) driver_.ScheduleTimer(kAuxiliaryHedgeDelay);

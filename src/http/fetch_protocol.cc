@@ -14,8 +14,12 @@ constexpr std::string_view kProgressOption = "Zenith-Progress";
 }  // namespace
 
 void AddFetchHeader(const FetchHeader& fetch, HttpHeaders& headers) {
-  headers.Add(kFetchHeader, fmt::format("size={}, worker={}{}", fetch.object_bytes, fetch.worker_id,
-                                        fetch.is_speculative ? ", speculative" : ""));
+  std::string_view pack_need;
+  if (fetch.pack_need == PackNeed::kRange) pack_need = ", range";
+  if (fetch.pack_need == PackNeed::kWhole) pack_need = ", whole";
+  headers.Add(kFetchHeader,
+              fmt::format("size={}, worker={}{}{}", fetch.object_bytes, fetch.worker_id,
+                          fetch.is_speculative ? ", speculative" : "", pack_need));
   if (fetch.needs_progress_reports) headers.Add("Connection", kProgressOption);
 }
 
@@ -23,11 +27,18 @@ FetchHeader ParseFetchHeader(const HttpHeaders& headers) {
   const auto find = [list = headers.Get(kFetchHeader).value_or("")](std::string_view name) {
     return FindListParameter(list, ',', name);
   };
+  PackNeed pack_need = PackNeed::kUnstated;
+  if (find("range")) {
+    pack_need = PackNeed::kRange;
+  } else if (find("whole")) {
+    pack_need = PackNeed::kWhole;
+  }
   return {
       .object_bytes = std::min(ParseUint64(find("size").value_or("")).value_or(0), kMaxObjectBytes),
       .worker_id = ParseUint64(find("worker").value_or("")).value_or(0),
       .is_speculative = find("speculative").has_value(),
-      .needs_progress_reports = headers.Get("Connection") == kProgressOption};
+      .needs_progress_reports = headers.Get("Connection") == kProgressOption,
+      .pack_need = pack_need};
 }
 
 // kProxyHeader is declared hop-by-hop, but some caches forward it anyway. Those caches add "Via" or

@@ -24,12 +24,20 @@ inline constexpr std::string_view kUpstreamRateHeader = "Zenith-Upstream-Rate";
 // In the response to a miss: the base URL of the upstream that has delivered the object.
 inline constexpr std::string_view kUpstreamHeader = "Zenith-Upstream";
 
+// What a client that requests a range expects the proxy to hold afterwards.
+enum class PackNeed {
+  kUnstated,  // Mounts and `zenith prefetch` up to 0.4.0, which expect the whole pack.
+  kRange,
+  kWhole,
+};
+
 // The Zenith-Fetch header of an object request. Every part is optional.
 struct FetchHeader {
   uint64_t object_bytes = 0;
   uint64_t worker_id = 0;  // Tells apart the workers behind one address.
   bool is_speculative = false;
   bool needs_progress_reports = false;
+  PackNeed pack_need = PackNeed::kUnstated;
 };
 
 void AddFetchHeader(const FetchHeader& fetch, HttpHeaders& headers);

@@ -39,6 +39,7 @@ MissRequest MakeMissRequest(std::string upstream_url, const Hash& hash,
 RangeList GetUnverifiedRanges(const HttpRequest& request) {
   if (request.headers.Contains(kSiblingHeader)) return ParseRangeQuery(request);
   const FetchHeader fetch = ParseFetchHeader(request.headers);
+  if (fetch.pack_need == PackNeed::kWhole) return {};
   const std::optional<ByteRange> range =
       ParseRangeHeader(request.headers.Get("Range").value_or(""), fetch.object_bytes);
   return fetch.needs_progress_reports && range && range->size > 0 ? RangeList{*range} : RangeList();
@@ -78,6 +79,7 @@ void ObjectServer::ServeObject(std::string upstream_url, const Hash& hash,
     if (miss.may_forward) body = cache_.FindObject(hash, range);
     if (!body) {
       part.ranges = GetUnverifiedRanges(request);
+      ExtendForReleasedClient(request, miss);
       body = cache_.Find(part);
     }
     if (body) return responder.Send(MakeResponse(part, request.headers, {*body}));
@@ -98,6 +100,19 @@ void ObjectServer::ServeObject(std::string upstream_url, const Hash& hash,
   if (part.IsWhole() || !miss.may_forward)
     return fetcher_.Fetch(std::move(miss), std::move(waiter));
   fetcher_.FetchWorkerRange(std::move(miss), std::move(waiter));
+}
+
+// `zenith prefetch` of 0.4.0 demands one block of each pack, and cannot be told from a mount, which
+// must not wait for the rest of a pack whose range is cached.
+void ObjectServer::ExtendForReleasedClient(const HttpRequest& request, MissRequest& miss) {
+  const ObjectRef& pack = miss.part.object;
+  if (miss.part.IsWhole() || !miss.may_forward || miss.priority != FetchPriority::kDemand ||
+      ParseFetchHeader(request.headers).pack_need != PackNeed::kUnstated) {
+    return;
+  }
+  if (!cache_.Contains(miss.part)) return miss.part.ranges.clear();
+  fetcher_.Prefetch(miss.route.upstream_url, {{pack, {{0, pack.size}}}},
+                    FetchPriority::kSpeculative);
 }
 
 void ObjectServer::ServeCachedObject(const Hash& hash, const HttpRequest& request,

@@ -28,6 +28,7 @@ class ObjectServer {
   HttpResponse AcceptHints(const std::string& upstream_url, const HttpRequest& request);
 
  private:
+  void ExtendForReleasedClient(const HttpRequest& request, MissRequest& miss);
   // `result` holds `part`.
   HttpResponse MakeResponse(const ObjectPart& part, const HttpHeaders& request_headers,
                             const MissResult& result);

@@ -16,7 +16,8 @@ enum class RangeSupport { kLists, kSingleRanges, kNone };
 // value of its Range header or its query.
 class PartFetcherTest : public ProxyFixture {
  protected:
-  static constexpr FetchHeader kDemand{.needs_progress_reports = true};
+  static constexpr FetchHeader kDemand{.needs_progress_reports = true,
+                                       .pack_need = PackNeed::kRange};
   static constexpr FetchHeader kGuess{.is_speculative = true, .needs_progress_reports = true};
 
   void SetUp() override {
@@ -217,6 +218,18 @@ TEST_F(PartFetcherTest, AClientThatMayNotVerifyBlocksGetsOnlyVerifiedBytes) {
   EXPECT_EQ(ReadRange({2, 3}, /*fetch=*/{}), kCacheMiss);
 }
 
+TEST_F(PartFetcherTest, ADemandOfAReleasedClientCompletesItsPack) {
+  CacheRanges({{0, 1'000'000}});
+  EXPECT_EQ(ReadRange({2, 3}, {.needs_progress_reports = true}), kCacheHit);
+  WaitUntilCached({{0, pack_.size}});
+}
+
+TEST_F(PartFetcherTest, AMissOfAReleasedClientWaitsForTheWholePack) {
+  CacheRanges({{0, 1'000'000}});
+  EXPECT_EQ(ReadRange({1'500'000, 3}, {.needs_progress_reports = true}), kCacheMiss);
+  EXPECT_THAT(TakeRequests(), ElementsAre("whole"));
+}
+
 TEST_F(PartFetcherTest, AWorkersRepetitionReplacesACorruptRange) {
   SetPartResponse({206, {}, HttpBody::FromString("bad")});
   CacheRanges({{2, 3}});
@@ -280,7 +293,8 @@ TEST_F(PartFetcherTest, AProxyCopiesTheSharedRangesOfItsSibling) {
   options_.siblings = {*ParseUrl(second_.url())};  // Only a proxy with siblings keeps a log.
   RestartProxy();
   CacheRanges({{0, 100}, {500, 100}});
-  ReadRange({0, 100}, {.worker_id = 2, .needs_progress_reports = true});
+  ReadRange({0, 100},
+            {.worker_id = 2, .needs_progress_reports = true, .pack_need = PackNeed::kRange});
   const std::unique_ptr<Proxy> sibling = std::move(proxy_);
   options_.cache_directory += "2";
   options_.siblings = {*ParseUrl(sibling->url())};
