@@ -251,8 +251,13 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
 }
 
 Status RequestDispatcher::LookUp(const Request& request, const Node& parent, RequestContext& call) {
+  // It stands for a directory without the name, whose catalog need not be loaded.
+  static const EntryPtr kEmptyDirectory = std::make_shared<const Entry>(MakeDirectoryEntry(""));
   const TreeView tree = context_.GetTreeView(parent, call);
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, tree.FindDirectoryOrObstacle(parent.path));
+  EntryPtr directory = kEmptyDirectory;
+  if (!lister_.name_filters().IsKnownAbsent(parent, request.GetName())) {
+    ZENITH_ASSIGN_OR_RETURN(directory, tree.FindDirectoryOrObstacle(parent.path));
+  }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           tree.FindChild(parent.path, directory, request.GetName()));
   if (entry != nullptr) {

@@ -210,6 +210,7 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
     if (IsPending(status)) RequestFollowingShards(*directory, reply.cookie(), call.reader());
     return status;
   }
+  if (is_start) name_filters_.AddDirectory(node, *directory, context_.client().GetMemoryReader());
   if (reply.bytes().empty() &&
       MustDiscardListing(node, *directory, cookie, context_.client().GetLocalReader())) {
     const auto invalidate = [this, id = node.id] { context_.channel().InvalidateInode(id); };

@@ -5,6 +5,7 @@
 #include "base/lru_cache.h"
 #include "worker/vfs/listing_cookie.h"
 #include "worker/vfs/mount_context.h"
+#include "worker/vfs/name_filters.h"
 #include "worker/vfs/walk/walk_guard.h"
 
 namespace zenith {
@@ -18,6 +19,8 @@ class DirectoryLister {
   // Sends the reply unless it returns an error.
   Status ListDirectory(const Request& request, const Node& node, RequestContext& call);
 
+  const NameFilters& name_filters() const { return name_filters_; }
+
  private:
   // Returns the revision that `cookie` lists, or nullopt if that is no longer known.
   std::optional<Revision> FindListedRevision(const Node& node, const ListingCookie& cookie) const;
@@ -28,6 +31,7 @@ class DirectoryLister {
   WalkGuard& walks_;
   // By directory and first offset, the sequence numbers of the compact listings with a nonce.
   mutable LruCache<std::pair<NodeId, uint64_t>, uint32_t> nonce_sequences_{16384};
+  NameFilters name_filters_;
   std::atomic<uint32_t> next_nonce_ = 0;
 };
 
