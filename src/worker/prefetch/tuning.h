@@ -43,7 +43,10 @@ inline constexpr WasteBudget::Limits kOrderedLimits{.initial_bytes = 144 * kMiB,
 // of the budget to the packages that the job enters.
 inline constexpr uint64_t kReservedBytesPerDistantMiss = 48 * kMiB;
 inline constexpr uint64_t kMaxReservedBytes = 144 * kMiB;
-// Such a job also gets the catalogs of the traces, which saves a round trip per package.
+// A dense job confirms each package before it enters the next.
+inline constexpr uint64_t kMaxDenseReservedBytes = 48 * kMiB;
+// With distant misses, a job also gets the catalogs of the traces, which saves a round trip per
+// package.
 inline constexpr uint32_t kDistantMissesBeforeCatalogs = 2;
 inline constexpr uint64_t kMaxFetchedCatalogBytes = 4 * kMiB;
 // A job's report cannot tell the files of a chunk apart, so chunks start small. Those in the order

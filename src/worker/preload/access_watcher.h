@@ -39,7 +39,7 @@ class AccessWatcher {
  private:
   // With the overhead of the maps; for a watch, with the kernel's memory.
   static constexpr uint64_t kBytesPerItem = 192;
-  static constexpr uint64_t kBytesPerWatch = 1024;
+  static constexpr uint64_t kBytesPerWatch = 512;
 
   struct Item {
     std::shared_ptr<const Directory> directory;

@@ -190,7 +190,9 @@ void TraceReplay::AddNearbyCursors(uint32_t path_index, std::string_view entered
       if (entered_directory.empty() || directory == entered_directory) break;
     }
   }
-  cursors.insert(ranking_.IsUnordered() ? cursors.end() : cursors.begin(), continuation);
+  // For a dense job in a new order, it would only load other packages ahead of the entered one.
+  if (!is_dense_ || !ranking_.IsUnordered())
+    cursors.insert(ranking_.IsUnordered() ? cursors.end() : cursors.begin(), continuation);
   AddUrgentCursors(cursors);
 }
 
@@ -282,8 +284,8 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
 
 uint64_t TraceReplay::GetReservedBytes(Kind kind, const WasteBudget& budget) const {
   if (kind == Kind::kNearby || (IsSparse() && !IsUnordered())) return 0;
-  const uint64_t reserved_bytes =
-      std::min(GetDistantMissCount() * kReservedBytesPerDistantMiss, kMaxReservedBytes);
+  const uint64_t reserved_bytes = std::min(GetDistantMissCount() * kReservedBytesPerDistantMiss,
+                                           is_dense_ ? kMaxDenseReservedBytes : kMaxReservedBytes);
   // Only fetches add to `budget`, so an unscaled reserve would stop kOrdered permanently for a job
   // whose blocks are in the disk cache.
   return static_cast<uint64_t>(static_cast<double>(reserved_bytes) * budget.GetFetchedFraction());
