@@ -62,6 +62,8 @@ void ListingPreloader::ObserveLookup(const Request& request, const Node& directo
   if (!IsMachineFull()) preloader_.SubmitGuess(std::move(task));
 }
 
+bool ListingPreloader::IsTreeWalk() const { return listings_since_read_ >= kMinListingsOfTreeWalk; }
+
 void ListingPreloader::ObserveListing(const Request& request, const Node& directory,
                                       const Listing& listing, const TreeReader& reader) {
   if (!MayListAhead(preloader_)) return;
@@ -70,7 +72,7 @@ void ListingPreloader::ObserveListing(const Request& request, const Node& direct
     ++listings_since_read_;
     listing_budget_ = std::min(listing_budget_ + kBudgetPerListing, kMaxListingBudget);
   }
-  if (listings_since_read_ < kMinListingsOfTreeWalk) listing_budget_ = 0;
+  if (!IsTreeWalk()) listing_budget_ = 0;
   LookupTaskEncoder task({directory.revision, directory.is_live()});
   AddSubdirectories(directory.path, listing, reader, listing_budget_, task);
   if (task.record_count() > 0 && !IsMachineFull()) preloader_.SubmitGuess(std::move(task));

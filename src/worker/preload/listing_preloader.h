@@ -20,6 +20,8 @@ class ListingPreloader {
   void ObserveListing(const Request& request, const Node& directory, const Listing& listing,
                       const TreeReader& reader);
   void ObserveRead() { listings_since_read_ = 0; }
+  // True if a job such as `find` has only listed directories lately.
+  bool IsTreeWalk() const;
 
  private:
   Preloader& preloader_;

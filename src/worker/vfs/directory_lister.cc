@@ -131,6 +131,12 @@ bool MustDiscardListing(const Node& node, const Entry& directory, ListingCookie 
   return !status.ok() || page_word_count == 0;
 }
 
+// A replay needs the inodes in any case, and would otherwise send a LOOKUP for each.
+bool MayCreateInodes(MountContext& context, const Request& request) {
+  return context.table().GetNodeCount() < vfs_tuning::kMaxNodeCountForListings ||
+         (context.preloader().IsOwnRequest(request) && !context.listing_preloader().IsTreeWalk());
+}
+
 ListingCookie::Format ChooseCookieFormat(const Node& node, const Entry& directory) {
   if (!node.is_live()) return ListingCookie::Format::kPinned;
   const bool is_small =
@@ -199,8 +205,7 @@ Status DirectoryLister::ListDirectory(const Request& request, const Node& node,
   if (is_start && !is_current) AssignNonce(node, sequence, cookie);
 
   const bool has_attributes = request.header().opcode == FUSE_READDIRPLUS;
-  const bool adds_lookups = has_attributes && is_current &&
-                            context_.table().GetNodeCount() < vfs_tuning::kMaxNodeCountForListings;
+  const bool adds_lookups = has_attributes && is_current && MayCreateInodes(context_, request);
   ListingReply reply(argument.size, has_attributes, cookie);
   const Status status =
       AddEntries(context_, node, *directory, adds_lookups ? &walks_ : nullptr, call, reply);

@@ -55,7 +55,7 @@ inline constexpr Duration kCacheWriteRetryDelay = 10ms;
 inline constexpr std::chrono::seconds kNegativeTimeout = 1s;
 // A listing that misses a shard loads one name ahead for this much of the catalogs' memory.
 inline constexpr uint64_t kCatalogBytesPerRequestedName = kKiB;
-// A listing creates no inodes beyond this many. A lookup still does.
+// A listing creates no inodes beyond this many. A lookup and a replay still do.
 inline constexpr size_t kMaxNodeCountForListings = 500'000;
 // Inodes in use survive a drop, so without growth the next drop waits this long.
 inline constexpr Duration kPeriodicDropInterval = 30s;
