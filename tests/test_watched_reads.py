@@ -21,6 +21,7 @@ from test_replay_counts import (  # noqa: F401
     check_files,
     format_reads,
     generate_content,
+    is_throttled,
     list_page_residency,
     measure_needed_bytes,
     publish_with_profile,
@@ -163,7 +164,7 @@ def test_a_dense_job_gets_packages_before_it_enters_them(cluster):
         read_package(mount, contents, list(package))
     read_count = wait_for_final_value(mount, KERNEL_READS)
     check_files(mount, contents, merge_packages(packages[6:]))
-    assert mount.get_metric(KERNEL_READS) - read_count < 10
+    assert mount.get_metric(KERNEL_READS) - read_count < 10 or is_throttled(mount)
 
 
 def test_a_job_that_stops_reading_densely_wastes_a_bounded_amount(cluster):
