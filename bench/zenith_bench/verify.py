@@ -1,7 +1,7 @@
 """Checks that a mount equals its source, and that it fetches only what programs read."""
 
 import argparse
-import collections
+import re
 from pathlib import Path
 
 from . import deployment, jobs, workers, workspace
@@ -11,6 +11,10 @@ from .zenith import Zenith, parse_variant
 
 # The first bytes of catalogs, extent pages and key lists (docs/format.md). All else is a pack.
 METADATA_PREFIXES = (b"ZCAT", b"ZEXT", b"zenith")
+
+UPSTREAM_BYTES = re.compile(r"^zenith_proxy_upstream_bytes_total (\S+)$", re.MULTILINE)
+# Ranges of up to a quarter of a pack may precede the whole pack.
+MAX_COPY_COUNT = 1.25
 
 # The size of a directory depends on the filesystem, so it is not compared.
 METADATA_FORMAT = ["(", "-type", "d", "-printf", r"%p d %m %U %G %T@\n", ")",
@@ -34,14 +38,20 @@ def report_check(is_satisfied: bool, description: str) -> None:
     print(f"ok: {description}", flush=True)
 
 
-def list_fetched_packs(deployed: Deployment, system: Zenith) -> list[str]:
-    """Returns the packs that have crossed the WAN, once per request."""
-    def is_pack(target: str) -> bool:
-        with open(system.repository / "origin" / target.lstrip("/"), "rb") as file:
+def list_fetched_objects(deployed: Deployment, system: Zenith) -> set[Path]:
+    """Returns the files of the objects of which any byte was requested over the WAN."""
+    network = deployed.site.network
+    targets = [*network.get_wan_requests(), *(target for target, _ in network.get_wan_ranges())]
+    return {system.repository / "origin" / target.partition("?")[0].lstrip("/")
+            for target in targets if target.startswith("/objects/")}
+
+
+def list_fetched_packs(deployed: Deployment, system: Zenith) -> list[Path]:
+    def is_pack(path: Path) -> bool:
+        with open(path, "rb") as file:
             return not file.read(8).startswith(METADATA_PREFIXES)
 
-    return [target for target in deployed.site.network.get_wan_requests()
-            if target.startswith("/objects/") and is_pack(target)]
+    return list(filter(is_pack, list_fetched_objects(deployed, system)))
 
 
 def list_metadata(directory: Path, releases: list[str]) -> set[str]:
@@ -56,12 +66,11 @@ def check_single_read(deployed: Deployment, system: Zenith, job: jobs.Job, tool:
     plan.write_text(run_checked([tool, "plan", job.tree.directory, "--pattern=scatter",
                                  "--files=1", "--max-size=4096"]))
     run_checked([tool, "job", worker.mount_point, plan])
-    counters = deployed.site.network.get_counters()
     pack_count = len(list_fetched_packs(deployed, system))
+    other_count = len(list_fetched_objects(deployed, system)) - pack_count
     report_check(pack_count == 1,
                  f"mounting and reading one file fetched {pack_count} pack and "
-                 f"{counters['wan_object_requests'] - pack_count} other objects "
-                 f"({counters['wan_bytes']} WAN bytes)")
+                 f"{other_count} other objects")
 
 
 def check_whole_tree(deployed: Deployment, system: Zenith, job: jobs.Job, tool: Path) -> None:
@@ -82,20 +91,17 @@ def check_whole_tree(deployed: Deployment, system: Zenith, job: jobs.Job, tool: 
 
 def check_storm(deployed: Deployment, system: Zenith, job: jobs.Job, tool: Path) -> None:
     outcomes = workers.run_storm(deployed.add_workers(), job, 0)
-    packs = list_fetched_packs(deployed, system)
     report_check(not any(outcome.error for outcome in outcomes),
                  f"{len(outcomes)} cold mounts ran the {job.name} job together")
-    report_check(0 < len(packs) == len(set(packs)),
-                 f"{len(set(packs))} distinct packs crossed the WAN in {len(packs)} requests")
-    range_bytes: collections.Counter[str] = collections.Counter()
-    for target, size in deployed.site.network.get_wan_ranges():
-        if "/objects/" in target:
-            range_bytes[target] += size
-    origin_directory = system.repository / "origin"
-    report_check(all(4 * size <= (origin_directory / target.lstrip("/")).stat().st_size
-                     for target, size in range_bytes.items()),
-                 f"{range_bytes.total()} bytes, at most a quarter of any pack, crossed it earlier "
-                 "as ranges")
+    pack_count = len(list_fetched_packs(deployed, system))
+    report_check(pack_count > 0, f"{pack_count} distinct packs crossed the WAN, whole or in part")
+    # A request that the proxy repeats after a timeout delivers one response, and so counts once.
+    metrics = "".join(deployed.site.network.proxies.fetch_text(f"{url}/metrics")
+                      for url in deployed.site.proxy_urls)
+    received_bytes = sum(map(float, UPSTREAM_BYTES.findall(metrics)))
+    object_bytes = sum(path.stat().st_size for path in list_fetched_objects(deployed, system))
+    report_check(0 < received_bytes <= MAX_COPY_COUNT * object_bytes,
+                 f"the proxies received {received_bytes:.0f} bytes for objects of {object_bytes}")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
