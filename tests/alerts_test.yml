@@ -135,3 +135,22 @@ tests:
       - {expr: *count, eval_time: 10m, exp_samples: [{value: 3}]}
       - {expr: *count, eval_time: 14m, exp_samples: [{value: 3}]}
       - {expr: *count, eval_time: 15m, exp_samples: [{value: 6}]}
+  - interval: 1m
+    input_series:
+      - {series: 'zenith_mount_responding{instance="a",mount_point="/x",repository="x"}', values: 0x30}
+      - {series: 'zenith_mount_responding{instance="a",mount_point="/y",repository="y"}', values: 1x30}
+      - {series: 'zenith_repository_revision{instance="b",repository="y"}', values: 9x30}
+      - {series: 'zenith_repository_revision{instance="b",repository="z"}', values: 2x30}
+      - {series: 'zenith_client_adopted_revision{instance="a",mount_point="/y",repository="y"}', values: 8x30}
+      - {series: 'zenith_client_adopted_revision{instance="a",mount_point="/z",repository="z"}', values: 2x30}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: ZenithMountDown
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, mount_point: /x, repository: x}
+            exp_annotations: {summary: "The mount a:/x does not answer"}
+      - eval_time: 25m
+        alertname: ZenithClientStale
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, mount_point: /y, repository: y}
+            exp_annotations: {summary: "Worker a:/y does not receive new revisions"}

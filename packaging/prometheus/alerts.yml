@@ -34,7 +34,7 @@ groups:
           or time() - zenith_client_last_contact_timestamp_seconds > 840
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "Worker {{ $labels.instance }} does not receive new revisions"}
+        annotations: {summary: "Worker {{ $labels.instance }}{{ with $labels.mount_point }}:{{ . }}{{ end }} does not receive new revisions"}
 
       - alert: ZenithTimestampStale
         expr: >
@@ -42,13 +42,19 @@ groups:
           or abs(time() - zenith_repository_vouched_timestamp_seconds) > 840
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "The origin has not vouched for the revision of {{ $labels.instance }} lately"}
+        annotations: {summary: "The origin has not vouched for the revision of {{ $labels.instance }}{{ with $labels.mount_point }}:{{ . }}{{ end }} lately"}
 
       - alert: ZenithMountUnhealthy
         expr: zenith_mount_healthy == 0
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "The mount on {{ $labels.instance }} fails reads or cannot switch"}
+        annotations: {summary: "The mount on {{ $labels.instance }}{{ with $labels.mount_point }}:{{ . }}{{ end }} fails reads or cannot switch"}
+
+      - alert: ZenithMountDown
+        expr: zenith_mount_responding == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The mount {{ $labels.instance }}:{{ $labels.mount_point }} does not answer"}
 
       - alert: ZenithVerificationFailures
         expr: >
@@ -57,7 +63,7 @@ groups:
           or increase(zenith_proxy_cache_damaged_entries_total[15m]) > 0
           or increase(zenith_client_rejected_manifests_total[15m]) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} refused data that failed verification"}
+        annotations: {summary: "{{ $labels.instance }}{{ with $labels.mount_point }}:{{ . }}{{ end }} refused data that failed verification"}
 
       - alert: ZenithObjectsDamaged
         expr: zenith_damaged_objects > 0
@@ -68,7 +74,7 @@ groups:
       - alert: ZenithReadErrors
         expr: increase(zenith_client_io_errors_total[15m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "Jobs on {{ $labels.instance }} received I/O errors"}
+        annotations: {summary: "Jobs on {{ $labels.instance }}{{ with $labels.mount_point }}:{{ . }}{{ end }} received I/O errors"}
 
       - alert: ZenithProxyCachePressure
         expr: >

@@ -4,6 +4,7 @@
 
 #include "cli/client_options.h"
 #include "worker/job/mounted_path.h"
+#include "worker/revision/proxy_discovery.h"
 
 namespace zenith {
 namespace {
@@ -32,6 +33,12 @@ StatusOr<MountedPath> LocateSourceMount(const BrowseOptions& options) {
     fetch.backup_proxy_urls = options.fetch.backup_proxy_urls;
   }
   return mounted;
+}
+
+StatusOr<std::unique_ptr<RepositoryBrowser>> OpenWithProxies(FetcherOptions fetch,
+                                                             const PublicKey& trusted_root) {
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, trusted_root));
+  return RepositoryBrowser::Open(std::move(fetch), trusted_root);
 }
 
 }  // namespace
@@ -66,14 +73,19 @@ StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& op
   const std::string& target = options.fetch.replica_urls.front();
   const bool has_trusted_key = options.trusted_root != PublicKey();
   if (!IsLocalTarget(target, has_trusted_key))
-    return RepositoryBrowser::Open(options.fetch, options.trusted_root);
+    return OpenWithProxies(options.fetch, options.trusted_root);
   ZENITH_ASSIGN_OR_RETURN(const MountedPath mounted, LocateSourceMount(options));
   const PublicKey& trusted_root =
       has_trusted_key ? options.trusted_root : mounted.options.trusted_root;
   ZENITH_ASSIGN_OR_RETURN(auto browser,
-                          RepositoryBrowser::Open(mounted.options.fetch, trusted_root));
+                          OpenWithProxies(mounted.options.fetch, trusted_root));
   browser->set_symlink_mapper(std::bind_front(MapMountedTarget, mounted));
   return browser;
+}
+
+StatusOr<std::unique_ptr<Fetcher>> CreateSourceFetcher(BrowseOptions options) {
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(options.fetch, options.trusted_root));
+  return Fetcher::Create(std::move(options.fetch));
 }
 
 void AddRevisionOptions(Command& command, BrowseOptions& options) {

@@ -34,4 +34,7 @@ void AddRevisionOptions(Command& command, BrowseOptions& options);
 // Returns the root directory of the revision that `options` select.
 StatusOr<EntryPtr> LoadSelectedRoot(const RepositoryBrowser& browser, const BrowseOptions& options);
 
+// Returns a fetcher for the replicas of `options`, which must be URLs.
+StatusOr<std::unique_ptr<Fetcher>> CreateSourceFetcher(BrowseOptions options);
+
 }  // namespace zenith

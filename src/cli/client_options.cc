@@ -17,7 +17,9 @@ Option& AddSourceOptions(Command& command, FetcherOptions& options, PublicKey& t
                        })
       .SetRequired();
   Option& trust = AddTrustOption(command, trusted_root).SetRequired();
-  command.AddOption("--proxy", options.proxy_urls, "A site proxy; repeat to shard over several")
+  command
+      .AddOption("--proxy", options.proxy_urls,
+                 "A site proxy, repeated to shard over several, or auto to find the machine's")
       .SetValueName("URL");
   command
       .AddOption("--backup-proxy", options.backup_proxy_urls,

@@ -29,7 +29,8 @@ inline constexpr int kExitConflict = 4;     // A concurrent change prevented the
 
 inline constexpr char kConfigOptionHelp[] = "TOML file of options; the command line overrides it";
 
-// The values on a command line, by Option::names or "--config".
+// The values on a command line, by Option::names or "--config". With a configuration directory,
+// "NAME" repeats the value of "URL".
 using ArgumentMap = std::map<std::string, std::vector<std::string>>;
 
 struct Option {
@@ -102,6 +103,8 @@ class Command {
   // Adds --config FILE: a TOML file whose keys are the long option names without dashes, and the
   // positional names in lower case (MOUNTPOINT is mountpoint, CACHE_DIR is cache-dir).
   void EnableConfigFile() { has_config_file_ = true; }
+  // Like EnableConfigFile. If --config is a directory, the argument URL selects one of its files.
+  void EnableConfigDirectory() { has_config_file_ = has_config_directory_ = true; }
   // Fills `target` from the command line, but not from the configuration file.
   void CaptureArguments(ArgumentMap& target) { captured_arguments_ = &target; }
   void AddExample(std::string command_line) { examples_.push_back(std::move(command_line)); }
@@ -128,6 +131,7 @@ class Command {
   const std::list<Command>& subcommands() const { return subcommands_; }
   const std::vector<std::string>& examples() const { return examples_; }
   ArgumentMap* captured_arguments() const { return captured_arguments_; }
+  bool has_config_directory() const { return has_config_directory_; }
   bool has_config_file() const { return has_config_file_; }
   const std::function<StatusOr<int>()>& action() const { return action_; }
 
@@ -140,6 +144,7 @@ class Command {
   std::string synopsis_;
   ArgumentMap* captured_arguments_ = nullptr;
   bool has_config_file_ = false;
+  bool has_config_directory_ = false;
   std::function<Status()> validator_;
   std::function<StatusOr<int>()> action_;
 };

@@ -5,12 +5,19 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <array>
+#include <filesystem>
 
 #include "base/file_system.h"
 #include "base/text.h"
 
 namespace zenith {
 namespace {
+
+// A mount passes the text on in one environment variable.
+constexpr uint64_t kMaxTextBytes = 120 * kKiB;
+// Precedes each file in the text of a directory. TOML allows it nowhere.
+constexpr char kFileSeparator = '\x1c';
 
 // Treats "cache_size" and "CACHE-SIZE" as "cache-size".
 std::string NormalizeKey(std::string key) {
@@ -76,6 +83,27 @@ StatusOr<toml::table> ParseToml(const std::string& path, std::string_view conten
   }
 }
 
+// Skips the options in `applied_options`, which an earlier file has, and adds its own.
+Status ApplyText(const std::string& path, std::string_view content, const Command& command,
+                 std::set<const Option*>& given_options, std::set<const Option*>& applied_options) {
+  ZENITH_ASSIGN_OR_RETURN(const toml::table table, ParseToml(path, content));
+  std::set<const Option*> configured_options;
+  for (const auto& [key, node] : table) {
+    const std::string location =
+        fmt::format("{}:{}: key {}", path, node.source().begin.line, Quote(key.str()));
+    const StatusOr<const Option*> option = FindOption(command, key.str());
+    ZENITH_RETURN_IF_ERROR(AddContext(option.status(), location));
+    if (!configured_options.insert(*option).second) {
+      return InvalidArgumentError("{}: set twice, in different spellings", location);
+    }
+    if (!applied_options.insert(*option).second) continue;
+    if (node.is_array() && node.as_array()->empty()) continue;
+    if (!given_options.insert(*option).second) continue;
+    ZENITH_RETURN_IF_ERROR(AddContext(StoreValue(node, content, **option), location));
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 std::optional<std::string>& GetConfigText() {
@@ -90,26 +118,49 @@ std::string GetConfigKey(const Option& option) {
 
 Status ApplyConfigFile(const std::string& path, const Command& command,
                        std::set<const Option*>& given_options) {
-  // A mount passes the text on in one environment variable.
-  constexpr uint64_t kMaxFileBytes = 120 * kKiB;
   std::optional<std::string>& text = GetConfigText();
   if (!text) {
-    ZENITH_ASSIGN_OR_RETURN(text, ReadFile(GetRealFileSystem(), path, kMaxFileBytes));
+    ZENITH_ASSIGN_OR_RETURN(text, ReadFile(GetRealFileSystem(), path, kMaxTextBytes));
   }
-  const std::string& content = *text;
-  ZENITH_ASSIGN_OR_RETURN(const toml::table table, ParseToml(path, content));
-  std::set<const Option*> configured_options;
-  for (const auto& [key, node] : table) {
-    const std::string location =
-        fmt::format("{}:{}: key {}", path, node.source().begin.line, Quote(key.str()));
-    const StatusOr<const Option*> option = FindOption(command, key.str());
-    ZENITH_RETURN_IF_ERROR(AddContext(option.status(), location));
-    if (!configured_options.insert(*option).second) {
-      return InvalidArgumentError("{}: set twice, in different spellings", location);
+  std::set<const Option*> applied_options;
+  return ApplyText(path, *text, command, given_options, applied_options);
+}
+
+bool IsConfigDirectory(const std::string& path) {
+  std::error_code error;
+  const std::optional<std::string>& text = GetConfigText();
+  return text ? text->starts_with(kFileSeparator) : std::filesystem::is_directory(path, error);
+}
+
+Status ApplyConfigDirectory(const std::string& directory, const std::string& name,
+                            const Command& command, std::set<const Option*>& given_options) {
+  if (name.empty() || name == "default" || name.find('/') != std::string::npos) {
+    return InvalidArgumentError(
+        "--config {} is a directory, so URL must be the name of a repository's file there, without "
+        ".toml, and not {}",
+        Quote(directory), Quote(name));
+  }
+  const std::array<std::string, 2> paths = {std::filesystem::path(directory) / (name + ".toml"),
+                                            std::filesystem::path(directory) / "default.toml"};
+  std::optional<std::string>& text = GetConfigText();
+  if (!text) {
+    text.emplace();
+    for (const std::string& path : paths) {
+      StatusOr<std::string> content = ReadFile(GetRealFileSystem(), path, kMaxTextBytes / 2);
+      std::error_code error;
+      if (path == paths.back() && absl::IsNotFound(content.status()) &&
+          !std::filesystem::is_symlink(path, error))
+        content = "";
+      ZENITH_RETURN_IF_ERROR(content.status());
+      ZENITH_RETURN_IF_ERROR(ParseToml(path, *content).status());
+      *text += kFileSeparator + *content;
     }
-    if (node.is_array() && node.as_array()->empty()) continue;
-    if (!given_options.insert(*option).second) continue;
-    ZENITH_RETURN_IF_ERROR(AddContext(StoreValue(node, content, **option), location));
+  }
+  const std::vector<std::string_view> contents = SplitText(*text, kFileSeparator);
+  std::set<const Option*> applied_options;
+  for (size_t index = 0; index < paths.size() && index + 1 < contents.size(); ++index) {
+    ZENITH_RETURN_IF_ERROR(
+        ApplyText(paths[index], contents[index + 1], command, given_options, applied_options));
   }
   return OkStatus();
 }

@@ -19,4 +19,12 @@ std::optional<std::string>& GetConfigText();
 Status ApplyConfigFile(const std::string& path, const Command& command,
                        std::set<const Option*>& given_options);
 
+// True if `path` is a directory, or was one when the text of GetConfigText was read.
+bool IsConfigDirectory(const std::string& path);
+
+// Like ApplyConfigFile for `name`.toml in `directory`, and then for the other keys of default.toml,
+// which may be absent.
+Status ApplyConfigDirectory(const std::string& directory, const std::string& name,
+                            const Command& command, std::set<const Option*>& given_options);
+
 }  // namespace zenith

@@ -121,7 +121,7 @@ nlohmann::json DescribeKeys(const KeyList& list) {
 }
 
 Status ListKeys(const BrowseOptions& options, bool json) {
-  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options.fetch));
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateSourceFetcher(options));
   ZENITH_ASSIGN_OR_RETURN(
       const VerifiedManifest verified,
       FetchLatestManifest(*fetcher, options.trusted_root, {.bypass_cache = true}));

@@ -132,17 +132,25 @@ class CommandLineParser {
   Status StoreOptions(const Command& command) {
     std::set<const Option*> given_options;
     ArgumentMap arguments;
+    config_path_ = UnescapeArgument(config_path_);
+    const bool has_directory = command.has_config_directory() && IsConfigDirectory(config_path_);
+    std::string name;
     for (const Option& option : command.options()) {
       for (const std::string& result : options_.at(&option)->results()) {
         const std::string value = UnescapeArgument(result);
+        if (has_directory && option.names == "URL") {
+          arguments["NAME"] = arguments["URL"] = {name = value};
+          continue;
+        }
         ZENITH_RETURN_IF_ERROR(AddContext(option.store(value), option.names));
         given_options.insert(&option);
         arguments[option.names].push_back(value);
       }
     }
-    config_path_ = UnescapeArgument(config_path_);
     if (!config_path_.empty()) {
-      ZENITH_RETURN_IF_ERROR(ApplyConfigFile(config_path_, command, given_options));
+      ZENITH_RETURN_IF_ERROR(has_directory
+                                 ? ApplyConfigDirectory(config_path_, name, command, given_options)
+                                 : ApplyConfigFile(config_path_, command, given_options));
       arguments["--config"] = {config_path_};
     }
     if (command.captured_arguments() != nullptr) *command.captured_arguments() = arguments;

@@ -56,6 +56,8 @@ const CommandRegistration kRegistration("mount", "Mount a repository", [](Comman
   command.AddExample(
       "zenith mount http://replica1:8000,http://replica2:8000 /sw --trust root.pub --cache "
       "/var/cache/zenith --proxy http://proxy:3128");
+  command.AddExample(
+      "zenith mount sw.example.org /cvmfs/sw.example.org --config /etc/zenith/repositories");
   command.SetSynopsis("URL MOUNTPOINT --trust FILE --cache DIR [OPTIONS]");
   command.SetValidator([options] { return ValidateMountOptions(*options); });
   command.SetAction([parser] { return RunMount(*parser); });

@@ -71,7 +71,8 @@ void MountOptionParser::AddOptions(Command& command) {
                     "The SELinux context of every file");
   command
       .AddOption("--log-file", launch.log_path,
-                 "Log of a background mount (default: mount.log in --cache)")
+                 "Log of a background mount (default: mount.log in --cache, or NAME.log with a "
+                 "--config directory)")
       .SetValueName("FILE");
   command.AddOption("--metrics-listen", options_.metrics_address, "Serve /metrics and /health")
       .SetValueName("HOST:PORT");
@@ -79,7 +80,7 @@ void MountOptionParser::AddOptions(Command& command) {
                             "The kernel's read-ahead window; only root can change it");
   command.AddOption("--poll-time", options_.server.max_poll_time,
                     "How long an idle core may poll for the kernel's next request; 0 never polls");
-  command.EnableConfigFile();
+  command.EnableConfigDirectory();
 }
 
 StatusOr<MountOptions> MountOptionParser::TakeOptions() {
@@ -98,6 +99,13 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
     ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(store));
     client.caches_objects = !store;
     options_.has_revision_floor = !launch.serves_one_job && !store;
+  }
+  if (const auto name = options_.arguments.find("NAME"); name != options_.arguments.end()) {
+    launch.kernel.source = name->second.front();  // `mount -a` compares it with fstab.
+    if (launch.log_path.empty())
+      launch.log_path = fmt::format("{}/{}.log", client.cache_directory, launch.kernel.source);
+  } else if (!client.fetch.replica_urls.empty()) {
+    launch.kernel.source = client.fetch.replica_urls.front();
   }
   launch.settings = DescribeSettings(options_.arguments, client);
   launch.inputs = DescribeInputs(client);

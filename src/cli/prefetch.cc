@@ -13,6 +13,7 @@
 #include "worker/job/cache_warmer.h"
 #include "worker/job/control_client.h"
 #include "worker/job/mounted_path.h"
+#include "worker/revision/proxy_discovery.h"
 
 namespace zenith {
 namespace {
@@ -45,6 +46,8 @@ StatusOr<MountedPath> LocateTarget(const PrefetchOptions& options) {
   }
   ZENITH_ASSIGN_OR_RETURN(target.options.trusted_root, PublicKey::Load(options.trust_path));
   ZENITH_ASSIGN_OR_RETURN(target.path, ParseTreePath(options.path));
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(target.options.fetch, target.options.trusted_root));
+  if (target.options.fetch.proxy_urls.empty()) return NotFoundError("--proxy auto finds no proxy");
   return target;
 }
 

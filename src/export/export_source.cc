@@ -6,6 +6,7 @@
 #include "fetch/latest_manifest.h"
 #include "publish/repository_browser.h"
 #include "replica/synchronizer.h"
+#include "worker/revision/proxy_discovery.h"
 
 namespace zenith {
 
@@ -14,8 +15,9 @@ ExportSource::ExportSource(const ExportOptions& options)
 
 StatusOr<std::unique_ptr<ExportSource>> ExportSource::Open(const ExportOptions& options) {
   std::unique_ptr<ExportSource> source(new ExportSource(options));
-  ZENITH_ASSIGN_OR_RETURN(source->fetcher_,
-                          CreateReaderFetcher(options.fetch, &source->source_store_));
+  FetcherOptions fetch = options.fetch;
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, options.trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(source->fetcher_, CreateReaderFetcher(fetch, &source->source_store_));
   ZENITH_ASSIGN_OR_RETURN(
       source->manifest_,
       FetchLatestManifest(*source->fetcher_, options.trusted_root,

@@ -192,7 +192,9 @@ StatusOr<std::optional<std::string>> FindStoreDirectory(const FetcherOptions& op
     return InvalidArgumentError("{} is not file:///DIRECTORY, with an absolute path and %25 for %",
                                 Quote(url));
   }
-  if (options.replica_urls.size() > 1 || !options.proxy_urls.empty())
+  const bool has_proxy =
+      !options.proxy_urls.empty() && options.proxy_urls != std::vector<std::string>{"auto"};
+  if (options.replica_urls.size() > 1 || has_proxy)
     return InvalidArgumentError("{} excludes other URLs and --proxy", Quote(url));
   return directory->substr(2);
 }

@@ -116,6 +116,13 @@ HttpBody HttpBody::GetContiguousPart(uint64_t offset) const {
   return part.Slice({part.size() - remaining_size, std::min(remaining_size, size() - offset)});
 }
 
+HttpResponse MakeMetricsResponse(std::string text) {
+  HttpResponse response = MakeTextResponse(200, "");
+  response.headers.Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+  response.body = HttpBody::FromString(std::move(text));
+  return response;
+}
+
 HttpResponse MakeTextResponse(int status, std::string_view text) {
   return MakeUncachedResponse(status, "text/plain; charset=utf-8", std::string(text) + "\n");
 }

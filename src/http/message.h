@@ -78,8 +78,9 @@ struct HttpResponse {
   HttpBody body;
 };
 
-// These three forbid caching with "Cache-Control: no-store". MakeTextResponse appends a newline.
+// These forbid caching with "Cache-Control: no-store". MakeTextResponse appends a newline.
 HttpResponse MakeTextResponse(int status, std::string_view text);
+HttpResponse MakeMetricsResponse(std::string text);  // In the text format of Prometheus.
 HttpResponse MakeJsonResponse(int status, std::string json);
 // The body is the message of `error`. ConvertHttpStatus restores its code on the client.
 HttpResponse MakeErrorResponse(const absl::Status& error);

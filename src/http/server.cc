@@ -31,13 +31,6 @@ size_t GetConnectionCapacity() {
   return limit - std::min<size_t>(limit / 2, 4096);
 }
 
-HttpResponse MakeMetricsResponse() {
-  HttpResponse response = MakeTextResponse(200, "");
-  response.headers.Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-  response.body = HttpBody::FromString(SerializeMetrics());
-  return response;
-}
-
 HttpResponse MakePaddingResponse(const HttpHeaders& request_headers) {
   static const HttpBody kPadding = HttpBody::FromString(std::string(kPaddingBytes, '\0'));
   HttpResponse response = MakeRangeResponse(request_headers, kPadding);
@@ -55,7 +48,7 @@ HttpHandler AddCommonEndpoints(HttpHandler handler, const HttpServerOptions& opt
       if (request.path == kPaddingUrlPath && has_padding)
         return responder.Send(MakePaddingResponse(request.headers));
       if (request.path == "/metrics" && serves_metrics)
-        return responder.Send(MakeMetricsResponse());
+        return responder.Send(MakeMetricsResponse(SerializeMetrics()));
       if (request.path == kHealthUrlPath) {
         const absl::Status health = check_health ? check_health() : absl::OkStatus();
         return responder.Send(health.ok() ? MakeTextResponse(200, "ok")

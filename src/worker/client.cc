@@ -16,6 +16,7 @@
 #include "worker/privilege/broker_client.h"
 #include "worker/read_health.h"
 #include "worker/revision/manifest_poller.h"
+#include "worker/revision/proxy_discovery.h"
 #include "worker/revision/revision_finder.h"
 #include "worker/revision/revision_tracker.h"
 #include "worker/revision/tag_follower.h"
@@ -225,6 +226,11 @@ class ClientImpl final : public Client {
 
 StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   if (options.cache_directory.empty()) return InvalidArgumentError("cache_directory is empty");
+  const std::string old_table =
+      LoadProxyTable(options.fetch, options.cache_directory, options.trusted_root);
+  std::string table = old_table;
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(options.fetch, options.trusted_root, &table));
+  if (table != old_table) SaveProxyTable(table, options.cache_directory, options.trusted_root);
   auto errors = std::make_unique<ErrorLog>();
   auto read_health = std::make_unique<ReadHealth>();
   FetcherOptions fetcher_options = options.fetch;

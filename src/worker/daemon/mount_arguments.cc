@@ -30,6 +30,9 @@ std::vector<std::string> FormatMountArguments(const MountArguments& arguments) {
 }
 
 Status CheckFixedOptions(MountArguments current, MountArguments next) {
+  // It selects a configuration file.
+  if (current.contains("NAME") && current["URL"] != next["URL"])
+    return FailedPreconditionError("the name of a running mount cannot change; edit its file");
   for (const char* name : kFixedOptions) {
     if (current[name] == next[name]) continue;
     return FailedPreconditionError("{} of a running mount cannot change; unmount and mount again",

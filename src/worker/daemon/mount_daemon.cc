@@ -203,9 +203,6 @@ Status RunMountDaemon(MountOptions options) {
                               : std::filesystem::absolute(log_path, error).string();
   if (options.launch.mount_point.empty()) return InvalidArgumentError("the mount point is empty");
   options.launch.cache_directory = options.client.cache_directory;
-  options.launch.kernel.source = options.client.fetch.replica_urls.empty()
-                                     ? "zenith"
-                                     : options.client.fetch.replica_urls.front();
   options.server.is_external_mount = ParseDevicePath(options.launch.mount_point).has_value();
   if (options.server.is_external_mount) options.server.switch_automatically = false;
   const Identity identity = FindDaemonIdentity();

@@ -14,6 +14,7 @@
 #include "worker/daemon/process_handle.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/index_lookup.h"
+#include "worker/revision/proxy_discovery.h"
 #include "worker/revision/record_directory.h"
 #include "worker/revision/trust_store.h"
 
@@ -102,9 +103,12 @@ Status CheckSources(const ClientOptions& options, const MountInputs& current,
   const bool uses_published_replicas = options.follows_published_replicas && !has_new_urls;
   if (uses_published_replicas) published.Load();
   ZENITH_ASSIGN_OR_RETURN(const auto store, FindStoreDirectory(options.fetch));
+  FetcherOptions fetch = options.fetch;
+  std::string table = LoadProxyTable(fetch, options.cache_directory, options.trusted_root);
   // This process has no broker to open a store for it.
   if (!store) ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
-  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(options.fetch));
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, options.trusted_root, &table));
+  ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(fetch));
   fetcher->sources().SetPublishedReplicas(published.replicas());
   if (uses_published_replicas && !can_serve_offline) {
     if (const auto adopted = state.trust_record.Load(options.trusted_root))

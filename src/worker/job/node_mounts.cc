@@ -38,17 +38,6 @@ uint64_t ReadFirstOrdinaryUserId() {
   return std::max<uint64_t>(first_user_id, 1);
 }
 
-bool IsOwnOrSystemMount(const MountInfo& mount) {
-  constexpr std::string_view kOwnerPrefix = "user_id=";
-  std::optional<uint64_t> owner;
-  bool allows_others = false;
-  for (const std::string_view option : SplitText(mount.file_system_options, ',')) {
-    if (option.starts_with(kOwnerPrefix)) owner = ParseUint64(option.substr(kOwnerPrefix.size()));
-    allows_others |= option == "allow_other";
-  }
-  return owner == geteuid() || (allows_others && owner < ReadFirstOrdinaryUserId());
-}
-
 FileDescriptor OpenPath(const std::string& path, int flags = 0) {
   return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC | flags));
 }
@@ -152,6 +141,17 @@ std::string FetchRepositoryName(const std::string& path) {
 }
 
 }  // namespace
+
+bool IsOwnOrSystemMount(const MountInfo& mount) {
+  constexpr std::string_view kOwnerPrefix = "user_id=";
+  std::optional<uint64_t> owner;
+  bool allows_others = false;
+  for (const std::string_view option : SplitText(mount.file_system_options, ',')) {
+    if (option.starts_with(kOwnerPrefix)) owner = ParseUint64(option.substr(kOwnerPrefix.size()));
+    allows_others |= option == "allow_other";
+  }
+  return owner == geteuid() || (allows_others && owner < ReadFirstOrdinaryUserId());
+}
 
 StatusOr<MountTable> LoadMountTable() {
   std::optional<MountTable> table = ReadMountTable();

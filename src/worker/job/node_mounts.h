@@ -13,6 +13,9 @@ inline constexpr Duration kSelectionTimeout = std::chrono::minutes(10);
 
 StatusOr<MountTable> LoadMountTable();
 
+// False for a FUSE mount of another ordinary user, who could make any call on it block.
+bool IsOwnOrSystemMount(const MountInfo& mount);
+
 // Returns the result of `select_pins`, which runs as in CallWithTimeout. After `timeout`, the error
 // starts with kUnfitNodeMessage.
 StatusOr<Pins> SelectWithTimeout(

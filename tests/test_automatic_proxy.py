@@ -1,0 +1,81 @@
+"""`--proxy auto`, with proxies on loopback."""
+
+import json
+
+import pytest
+
+from harness import run_zenith
+
+
+@pytest.fixture
+def proxies(cluster, monkeypatch):
+    for name in ("http_proxy", "no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(name, raising=False)
+    cluster.start_origin()
+    cluster.publish({"file": "content"}, "app")
+    return [cluster.start_proxy().url for _ in range(2)]
+
+
+def publish_table(cluster, *sites):
+    cluster.publish({"proxies.json": json.dumps({"sites": sites})}, ".zenith-sites")
+
+
+def start_mount(cluster):
+    return cluster.start_mount("--proxy=auto", proxies=[])
+
+
+def list_proxies(mount):
+    return [proxy["url"] for proxy in mount.get_status()["proxies"]]
+
+
+def run_cat(cluster, *options, **run_options):
+    return run_zenith("cat", cluster.origin.url, "app/file", "--trust", cluster.trust_key,
+                      "--proxy=auto", *options, **run_options)
+
+
+def test_environment_precedes_the_table_unless_it_excludes_the_replicas(
+        cluster, proxies, monkeypatch):
+    publish_table(cluster, {"proxy": proxies[0]})
+    monkeypatch.setenv("http_proxy", proxies[1] + "/")
+    assert list_proxies(start_mount(cluster)) == proxies[1:]
+    monkeypatch.setenv("no_proxy", "example.org, 127.0.0.1")
+    assert list_proxies(start_mount(cluster)) == proxies[:1]
+
+
+def test_mount_follows_the_table_at_each_reload_and_goes_direct_without_its_proxy(cluster, proxies):
+    mount = start_mount(cluster)
+    assert list_proxies(mount) == []
+    publish_table(cluster, {"domain": "other.invalid", "proxy": proxies[0]},
+                  {"network": "127.0.0.0/8", "proxy": proxies[1]})
+    run_zenith("reload", mount.path)
+    assert list_proxies(mount) == proxies[1:]
+    cluster.proxies[1].stop()
+    assert (mount.path / "app/file").read_text() == "content"
+    publish_table(cluster, {"proxy": proxies[0], "backup-proxy": proxies[1]})
+    run_zenith("reload", mount.path)
+    assert list_proxies(mount) == proxies
+
+
+def test_last_table_serves_after_a_malformed_one_and_in_an_outage(cluster, proxies):
+    publish_table(cluster, {"proxy": proxies[0]})
+    mount = start_mount(cluster)
+    run_zenith("prefetch", mount.path / "app")
+    publish_table(cluster, {"proxies": proxies[1]})
+    assert list_proxies(mount.restart()) == proxies[:1]
+    assert 'site 1: unknown key "proxies"' in mount.read_log()
+    run_zenith("prefetch", mount.path / "app")
+    for server in (cluster.origin, *cluster.proxies):
+        server.stop()
+    assert list_proxies(mount.restart()) == proxies[:1]
+    assert (mount.path / "app/file").read_text() == "content"
+
+
+def test_commands_find_the_proxy_and_refuse_conflicting_options(cluster, proxies, monkeypatch):
+    publish_table(cluster, {"proxy": proxies[0]})
+    monkeypatch.setenv("http_proxy", proxies[1].replace("//", "//user:secret@"))
+    result = run_cat(cluster, env={"SPDLOG_LEVEL": "debug"})
+    assert result.stdout == "content" and "using the 1 proxies" in result.stderr
+    errors = run_cat(cluster).stderr
+    assert "$http_proxy is ignored" in errors and "secret" not in errors
+    for option in ("--proxy", "--backup-proxy"):
+        assert "excludes" in run_cat(cluster, option, proxies[1], expected_exit_code=1).stderr
