@@ -37,7 +37,7 @@ Measured with 25,000 entries of 40 KB on ext4, three runs on a busy 32-core VM:
   CernVM-FS workers whose partition fills.
 - **A proxy keeps up to 128 MiB that the disk refuses in memory.** Otherwise a full disk would turn every 40 KB range
   request into a 2 MiB WAN fetch.
-- **One process per directory.** Sharing would need an index in shared memory, which is the rejected second design.
+- **One process per directory,** until [mounts shared one](shared-cache.md).
 
 ## A working set that exceeds the cache
 

@@ -28,6 +28,17 @@ store by the reader of `zenith cat`. None of the rejected options below was buil
 - Root's mount daemon, which runs as `zenith-mount`, could not open a store below a private directory. The broker now opens the index and the
   segments for it, and nothing else there.
 
+- A file outside the export was readable if it shared a pack with an exported one. The index now lists the exported ranges of each pack, and the
+  mount checks a file's extents against them. A check in the fetcher would not do: a prefetch of a whole pack would then fail, or make the file readable.
+- An image took 51 to 66 s for 1.5 GB, because `mksquashfs` defaults to gzip at level 9. For 240 MB of compilers, in single runs:
+
+  | Compression | CPU s | MB |
+  |---|---|---|
+  | gzip 9 | 32.2 | 83.9 |
+  | **gzip 1**, the default, which every kernel reads | 3.2 | 93.6 |
+  | **zstd 3**, with `--compression zstd` | 1.3 | 87.0 |
+  | zstd 1 | 0.8 | 92.0 |
+
 A read outside the export does not make the mount unhealthy, because any user could then drain a node.
 
 ## Measurements

@@ -88,6 +88,14 @@ def test_default_cache_serves_a_later_job_in_an_outage(node):
     assert node.run("stat -c '%U %a' /var/tmp/*") == "batch 700"
 
 
+def test_job_that_has_lost_its_default_cache_does_not_go_back(node):
+    node.cluster.publish({"file": "two\n"}, "/app", "--tag=stable", "--move-tag")
+    job = f"HOME=$PWD/first {make_exec(node, '--tag stable')} {READ}"
+    assert node.run(f"mkdir -m 777 first second; TMPDIR=$PWD/first {job}") == "two"
+    node.cluster.run_publisher_command("tag", "stable", "1", "--move-back")
+    assert "would go back to 1" in node.run(f"TMPDIR=$PWD/second {job}", expected_exit_code=1)
+
+
 def test_default_cache_of_another_user_is_refused(node):
     node.run("mkdir -m 777 /var/tmp/zenith-4100")
     assert "give --cache" in node.run(f"{make_exec(node)} true", expected_exit_code=1)

@@ -139,6 +139,14 @@ def test_export_keeps_hard_links_and_attributes(cluster, output, tmp_path, expor
     assert (path.read_text(), os.listxattr(path), os.listxattr(path.parent)) == ("content", [], [])
 
 
+@pytest.mark.parametrize("options, name", [([], "gzip"), (["--compression=zstd"], "zstd")])
+def test_image_has_the_selected_compression(cluster, output, options, name):
+    cluster.publish({"file": "text" * 1000}, "app")
+    run_export(cluster, "squashfs", output, "app", *options)
+    assert f"Compression {name}" in subprocess.check_output(["unsquashfs", "-s", output], text=True)
+    assert (unpack_export("squashfs", output) / "app/file").read_text() == "text" * 1000
+
+
 def test_image_refuses_an_attribute_name_that_mksquashfs_would_change(cluster, output, tmp_path):
     source = write_tree(tmp_path / "source", {"file": ""})
     os.setxattr(source / "file", "user.a b", b"value")
@@ -237,6 +245,7 @@ def test_bad_input_names_its_cause_and_creates_nothing(cluster, output, tmp_path
         ("tree", ["app", "--link-dest", tmp_path / "absent"], "--link-dest", 1),
         ("tree", ["app", "--link-dest", "/proc"], "on the file system of --output", 1),
         ("squashfs", ["app", "--link-dest", tmp_path], "needs --format tree", 2),
+        ("tree", ["app", "--compression=zstd"], "needs --format squashfs", 2),
         ("zip", ["app"], "squashfs", 2),
     ]:
         assert message in run_failing_export(cluster, export_format, output, *arguments,

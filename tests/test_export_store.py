@@ -94,6 +94,21 @@ def test_path_outside_the_export_gives_eio_with_its_cause_and_the_mount_stays_he
     assert (mount.path / "inline/data").read_bytes() == generate_content("inline")
 
 
+def test_file_that_shares_a_pack_with_an_exported_one_gives_eio(cluster, store):
+    files = {f"{name}/file{index}": f"{name} {index}" for name in "abc" for index in range(20)}
+    cluster.publish(files | {"b/other": "other"}, "mixed")
+    run_export(cluster, "store", store, "mixed/a", "mixed/b/file1")
+    run_export(cluster, "store", store, "mixed/c")
+    mount = cluster.start_mount(sources=[make_url(store)])
+    for name, content in sorted(files.items(), key=lambda item: item[0][0] == "b"):
+        if name[0] != "b" or name == "b/file1":
+            assert (mount.path / "mixed" / name).read_text() == content
+        else:
+            with pytest.raises(OSError, match="Input/output error"):
+                (mount.path / "mixed" / name).read_text()
+    assert mount.get_status()["problem"] == ""
+
+
 @pytest.mark.parametrize("selection", [["--tag", "stable"], ["--revision", "1"]])
 def test_mount_shows_the_highest_exported_revision(cluster, store, selection):
     publish_app(cluster, "two")

@@ -63,10 +63,15 @@ void AddBrowseSourceOptions(Command& command, BrowseOptions& options) {
 }
 
 StatusOr<FetcherOptions> GetFetcherOptions(const BrowseOptions& options) {
-  if (!IsLocalTarget(options.fetch.replica_urls.front(), options.trusted_root != PublicKey()))
-    return options.fetch;
-  ZENITH_ASSIGN_OR_RETURN(const MountedPath mounted, LocateSourceMount(options));
-  return mounted.options.fetch;
+  FetcherOptions fetch = options.fetch;
+  PublicKey trusted_root = options.trusted_root;
+  if (IsLocalTarget(fetch.replica_urls.front(), trusted_root != PublicKey())) {
+    ZENITH_ASSIGN_OR_RETURN(const MountedPath mounted, LocateSourceMount(options));
+    fetch = mounted.options.fetch;
+    trusted_root = mounted.options.trusted_root;
+  }
+  ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, trusted_root));
+  return fetch;
 }
 
 StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& options) {
@@ -77,8 +82,7 @@ StatusOr<std::unique_ptr<RepositoryBrowser>> OpenBrowser(const BrowseOptions& op
   ZENITH_ASSIGN_OR_RETURN(const MountedPath mounted, LocateSourceMount(options));
   const PublicKey& trusted_root =
       has_trusted_key ? options.trusted_root : mounted.options.trusted_root;
-  ZENITH_ASSIGN_OR_RETURN(auto browser,
-                          OpenWithProxies(mounted.options.fetch, trusted_root));
+  ZENITH_ASSIGN_OR_RETURN(auto browser, OpenWithProxies(mounted.options.fetch, trusted_root));
   browser->set_symlink_mapper(std::bind_front(MapMountedTarget, mounted));
   return browser;
 }

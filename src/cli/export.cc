@@ -51,6 +51,8 @@ Status ValidateExportOptions(const ExportCommandOptions& options) {
   const ExportOptions& output = options.output;
   if (output.should_prune && options.format != "store")
     return InvalidArgumentError("--prune needs --format store");
+  if (!output.compression.empty() && options.format != "squashfs")
+    return InvalidArgumentError("--compression needs --format squashfs");
   if (!output.link_directory.empty() && options.format != "tree")
     return InvalidArgumentError("--link-dest needs --format tree");
   if ((output.variants.is_enabled || !output.keeps_extended_attributes) &&
@@ -134,6 +136,9 @@ const CommandRegistration kRegistration(
                      "Hard-link the unchanged files of this earlier tree instead of fetching them")
           .SetValueName("DIR")
           .RejectEmptyValue();
+      command.AddChoiceOption("--compression", output.compression, {"gzip", "zstd"},
+                              "Of an image: gzip by default; zstd is faster and smaller, but not "
+                              "every kernel reads it");
       command.AddNegatedFlag("--no-xattrs", output.keeps_extended_attributes,
                              "Omit the extended attributes from a tree or an image");
       AddVariantOptions(command, output.variants);

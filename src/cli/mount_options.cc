@@ -98,7 +98,9 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
   if (client.cache_directory.empty()) {
     ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(store));
     client.caches_objects = !store;
-    options_.has_revision_floor = !launch.serves_one_job && !store;
+    client.is_default_cache = true;
+    // The highest revision of a store never decreases, and thousands of nodes may start at once.
+    options_.has_revision_floor = !store || !client.tag.empty();
   }
   if (const auto name = options_.arguments.find("NAME"); name != options_.arguments.end()) {
     launch.kernel.source = name->second.front();  // `mount -a` compares it with fstab.

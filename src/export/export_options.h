@@ -23,6 +23,7 @@ struct ExportOptions {
   std::string output_path;                // Absolute, and without a trailing slash.
   bool should_prune = false;              // For a store.
   std::string link_directory;             // For a tree: an earlier one, or empty.
+  std::string compression;                // For an image: "zstd", or else gzip.
   VariantLinks variants;                  // For a tree or an image.
   bool keeps_extended_attributes = true;  // Likewise.
   ProgressCallback on_progress = [](std::string_view, uint64_t, uint64_t) {};

@@ -85,7 +85,10 @@ StatusOr<std::vector<ObjectRef>> ExportSource::LoadMetadata(std::span<const Refe
         }
         ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadObject(reference.object));
         options_.on_progress("catalogs", loaded_bytes += bytes.size(), 0);
-        return ListReferences(reference.kind, bytes);
+        std::vector<Extent> extents;
+        auto children = ListReferences(reference.kind, bytes, &extents);
+        AddExtents(extents);
+        return children;
       }));
   return packs;
 }
@@ -95,10 +98,25 @@ StatusOr<std::vector<ObjectRef>> ExportSource::LoadMetadata(const EntryPtr& root
   std::vector<Reference> references;
   for (const TreePath& path : paths) {
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LookUpPath(root, path));
-    std::ranges::copy(ListReferences(*Listing::FromEntries({*entry})),
+    std::vector<Extent> extents;
+    std::ranges::copy(ListReferences(*Listing::FromEntries({*entry}), &extents),
                       std::back_inserter(references));
+    AddExtents(extents);
   }
   return LoadMetadata(references);
+}
+
+void ExportSource::AddExtents(std::span<const Extent> extents) {
+  std::vector<ExportedRange> ranges(extents.size());
+  std::ranges::transform(extents, ranges.begin(), ExportedRange::FromExtent);
+  MergeRanges(ranges);
+  const MutexLock lock(mutex_);
+  ranges_.insert(ranges_.end(), ranges.begin(), ranges.end());
+}
+
+std::vector<ExportedRange> ExportSource::ListRanges() {
+  const MutexLock lock(mutex_);
+  return ranges_;
 }
 
 Status ExportSource::LoadPacks(std::span<const ObjectRef> packs) {

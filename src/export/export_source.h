@@ -46,8 +46,11 @@ class ExportSource {
   StatusOr<std::vector<ObjectRef>> LoadMetadata(const EntryPtr& root,
                                                 std::span<const TreePath> paths);
   Status LoadPacks(std::span<const ObjectRef> packs);
+  // Returns the content of the files that LoadMetadata has visited.
+  std::vector<ExportedRange> ListRanges();
 
  private:
+  void AddExtents(std::span<const Extent> extents);
   explicit ExportSource(const ExportOptions& options);
   TreeReader MakeReader();
 
@@ -58,6 +61,8 @@ class ExportSource {
   StoreWriter* store_ = nullptr;
   TreeReader reader_ = MakeReader();
   ObjectWalker walker_;
+  Mutex mutex_;
+  std::vector<ExportedRange> ranges_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

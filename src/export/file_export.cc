@@ -170,8 +170,9 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
   ZENITH_RETURN_IF_ERROR(RemoveTree(output_directory));
   ZENITH_RETURN_IF_ERROR(GetRealFileSystem().CreateDirectories(output_directory));
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<FileSink> sink,
-                          format == FileFormat::kTree ? MakeTreeSink(output, options.link_directory)
-                                                      : StartSquashfsSink(output, *root));
+                          format == FileFormat::kTree
+                              ? MakeTreeSink(output, options.link_directory)
+                              : StartSquashfsSink(output, *root, options.compression == "zstd"));
   if (!source->is_store()) {
     source->SetStore(store.get());
     ZENITH_RETURN_IF_ERROR(source->LoadMetadata(root, paths).status());

@@ -47,6 +47,7 @@ inline uint32_t GetExportedMode(const Entry& entry) {
 std::unique_ptr<FileSink> MakeTreeSink(std::string path, std::string link_directory);
 
 // Runs mksquashfs to create the file `path`. Its root directory gets only the mode of `root`.
-StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, const Entry& root);
+StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, const Entry& root,
+                                                      bool uses_zstd);
 
 }  // namespace zenith

@@ -128,12 +128,23 @@ class SquashfsSink final : public FileSink {
 
 }  // namespace
 
-StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, const Entry& root) {
-  const std::vector<std::string> arguments = {"mksquashfs",   "-",
-                                              path,           "-tar",
-                                              "-noappend",    "-quiet",
-                                              "-no-progress", "-exit-on-error",
-                                              "-root-mode",   fmt::format("{:o}", root.mode)};
+StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, const Entry& root,
+                                                      bool uses_zstd) {
+  // The default level of gzip takes ten times as long, for 10% fewer bytes (journal/exports.md).
+  const std::vector<std::string> arguments = {"mksquashfs",
+                                              "-",
+                                              path,
+                                              "-tar",
+                                              "-noappend",
+                                              "-quiet",
+                                              "-no-progress",
+                                              "-exit-on-error",
+                                              "-root-mode",
+                                              fmt::format("{:o}", root.mode),
+                                              "-comp",
+                                              uses_zstd ? "zstd" : "gzip",
+                                              "-Xcompression-level",
+                                              uses_zstd ? "3" : "1"};
   std::array<int, 2> pipe_ends = {};
   if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) return ErrnoError(errno, "create a pipe");
   const FileDescriptor reader(pipe_ends[0]);

@@ -159,6 +159,8 @@ StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
     index.revisions[record.revision] = record.root.hash;
   }
   ZENITH_RETURN_IF_ERROR(source->LoadPacks(all_packs));
+  std::ranges::copy(source->ListRanges(), std::back_inserter(index.ranges));
+  MergeRanges(index.ranges);
   if (const StatusOr<std::string> traces = LoadTraces(*source, all_paths); traces.ok()) {
     index.trace_index = *traces;
   } else if (!absl::IsNotFound(traces.status())) {

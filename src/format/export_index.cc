@@ -26,6 +26,38 @@ const ExportedObject* ExportIndex::FindObject(const Hash& hash) const {
   return found != objects.end() && found->object.hash == hash ? &*found : nullptr;
 }
 
+ExportedRange ExportedRange::FromExtent(const Extent& extent) {
+  const BlockRef& block = *extent.block;
+  const uint64_t begin_position = (uint64_t{block.pack_offset} << 32) + extent.block_offset;
+  // The end of a block is the beginning of the next, so that their ranges merge.
+  const bool ends_block = extent.block_offset + extent.length == block.content_size;
+  return {block.pack.hash.GetPrefix(), begin_position,
+          ends_block ? (uint64_t{block.pack_offset} + block.stored_size) << 32
+                     : begin_position + extent.length};
+}
+
+void MergeRanges(std::vector<ExportedRange>& ranges) {
+  std::ranges::sort(ranges);
+  std::vector<ExportedRange> merged;
+  for (const ExportedRange& range : ranges) {
+    if (merged.empty() || merged.back().pack_prefix != range.pack_prefix ||
+        merged.back().end_position < range.begin_position) {
+      merged.push_back(range);
+    }
+    merged.back().end_position = std::max(merged.back().end_position, range.end_position);
+  }
+  ranges = std::move(merged);
+}
+
+bool ExportIndex::IsExported(const Extent& extent) const {
+  if (!extent.block) return true;
+  const auto [prefix, begin_position, end_position] = ExportedRange::FromExtent(extent);
+  const auto next =
+      std::ranges::upper_bound(ranges, ExportedRange{prefix, begin_position, UINT64_MAX});
+  return next != ranges.begin() && std::prev(next)->pack_prefix == prefix &&
+         std::prev(next)->end_position >= end_position;
+}
+
 std::string EncodeExportIndex(const ExportIndex& index) {
   ByteWriter writer;
   writer.WriteBytes(kMagic);
@@ -47,6 +79,10 @@ std::string EncodeExportIndex(const ExportIndex& index) {
   for (const auto& [object, segment_number, offset] : index.objects) {
     writer.WriteHash(object.hash);
     for (const uint64_t value : {object.size, segment_number, offset}) writer.WriteVarint(value);
+  }
+  writer.WriteVarint(index.ranges.size());
+  for (const auto& [prefix, begin_position, end_position] : index.ranges) {
+    for (const uint64_t value : {prefix, begin_position, end_position}) writer.WriteVarint(value);
   }
   writer.WriteHash(ComputeHash(writer.bytes()));
   return writer.TakeBytes();
@@ -79,7 +115,10 @@ StatusOr<ExportIndex> DecodeExportIndex(std::string_view bytes) {
     if (!index.objects.empty() && GetHash(index.objects.back()) >= GetHash(exported)) reader.Fail();
     index.objects.push_back(exported);
   });
-  if (!reader.IsFullyConsumed() || index.revisions.empty())
+  ReadList(reader, [&] {
+    index.ranges.push_back({reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint()});
+  });
+  if (!reader.IsFullyConsumed() || !std::ranges::is_sorted(index.ranges) || index.revisions.empty())
     return DataLossError("the index of the export is malformed");
   return index;
 }

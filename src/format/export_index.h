@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "format/entry.h"
 #include "format/object_ref.h"
 
 namespace zenith {
@@ -21,10 +22,26 @@ struct ExportedObject {
   friend bool operator==(const ExportedObject&, const ExportedObject&) = default;
 };
 
+// Content of a pack that belongs to exported files. Small files share a block, so a position is the
+// offset of a block in the pack times 2^32, plus an offset in the block's content.
+struct ExportedRange {
+  // `extent` must have a block.
+  static ExportedRange FromExtent(const Extent& extent);
+  friend auto operator<=>(const ExportedRange&, const ExportedRange&) = default;
+
+  uint64_t pack_prefix = 0;
+  uint64_t begin_position = 0;
+  uint64_t end_position = 0;
+};
+
+// Sorts `ranges`, and joins those that overlap or are adjacent.
+void MergeRanges(std::vector<ExportedRange>& ranges);
+
 // Nothing but `manifest` is signed, so a reader verifies every object.
 struct ExportIndex {
   // Returns null if the store lacks `hash`.
   const ExportedObject* FindObject(const Hash& hash) const;
+  bool IsExported(const Extent& extent) const;
   friend bool operator==(const ExportIndex&, const ExportIndex&) = default;
 
   Hash store_id;  // Random. It stays the same while the highest revision does not decrease.
@@ -35,6 +52,7 @@ struct ExportIndex {
   std::string trace_index;              // Encoded, or empty.
   uint64_t last_segment_number = 0;     // Later segments are of an unfinished export.
   std::vector<ExportedObject> objects;  // In ascending order of their hashes.
+  std::vector<ExportedRange> ranges;    // Merged.
 };
 
 std::string EncodeExportIndex(const ExportIndex& index);

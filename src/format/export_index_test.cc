@@ -18,7 +18,8 @@ ExportIndex MakeIndex() {
                        {{7, ComputeHash("root")}},
                        "traces",
                        2,
-                       {{MakeObjectRef("first"), 1, 36}, {MakeObjectRef("second"), 2, 5 * kGiB}}};
+                       {{MakeObjectRef("first"), 1, 36}, {MakeObjectRef("second"), 2, 5 * kGiB}},
+                       {{7, 0, 100}, {UINT64_MAX, 20, 30}}};
   std::ranges::sort(index.objects, {}, &ExportedObject::object);
   return index;
 }
@@ -29,6 +30,28 @@ TEST(ExportIndexTest, DecodesTheGoldenFile) {
   EXPECT_EQ(index, MakeIndex());
   EXPECT_EQ(index.FindObject(ComputeHash("second"))->offset, 5 * kGiB);
   EXPECT_EQ(index.FindObject(ComputeHash("third")), nullptr);
+}
+
+TEST(ExportIndexTest, ExportsExactlyTheExtentsOfItsMergedRanges) {
+  // Each block has 40 bytes of content in 20 stored ones.
+  const auto make_extent = [](const char* pack, uint32_t offset, uint32_t size) {
+    Extent extent;
+    extent.block = BlockRef{MakeObjectRef(pack), offset / 40 * 20, 20, 40};
+    extent.block_offset = offset % 40;
+    extent.length = size;
+    return extent;
+  };
+  ExportIndex index;
+  for (const uint32_t offset : {30, 10, 60, 40, 20, 10})
+    index.ranges.push_back(ExportedRange::FromExtent(make_extent("first", offset, 10)));
+  index.ranges.push_back(ExportedRange::FromExtent(make_extent("second", 0, 10)));
+  MergeRanges(index.ranges);
+  EXPECT_EQ(index.ranges.size(), 3);
+  for (uint32_t offset = 0; offset < 70; offset += 10) {
+    EXPECT_EQ(index.IsExported(make_extent("first", offset, 10)), offset != 0 && offset != 50);
+    EXPECT_EQ(index.IsExported(make_extent("second", offset, 10)), offset == 0);
+    EXPECT_FALSE(index.IsExported(make_extent("third", offset, 10)));
+  }
 }
 
 TEST(ExportIndexTest, RefusesEveryTruncationAndChangedByte) {

@@ -10,6 +10,8 @@ namespace {
 
 class ReferenceCollector {
  public:
+  explicit ReferenceCollector(std::vector<Extent>* extents = nullptr) : extents_(extents) {}
+
   void AddObject(ObjectKind kind, const ObjectRef& object) {
     if (seen_.emplace(kind, object).second) references_.push_back({kind, object});
   }
@@ -17,6 +19,7 @@ class ReferenceCollector {
   void AddExtents(std::span<const Extent> extents) {
     for (const Extent& extent : extents) {
       if (extent.block) AddObject(ObjectKind::kPack, extent.block->pack);
+      if (extent.block && extents_ != nullptr) extents_->push_back(extent);
     }
   }
 
@@ -34,6 +37,7 @@ class ReferenceCollector {
   std::vector<Reference> TakeReferences() { return std::move(references_); }
 
  private:
+  std::vector<Extent>* const extents_;
   absl::flat_hash_set<std::pair<ObjectKind, ObjectRef>> seen_;
   std::vector<Reference> references_;
 };
@@ -48,20 +52,21 @@ std::vector<Reference> ListReferences(const Manifest& manifest) {
   return collector.TakeReferences();
 }
 
-std::vector<Reference> ListReferences(const Listing& listing) {
-  ReferenceCollector collector;
+std::vector<Reference> ListReferences(const Listing& listing, std::vector<Extent>* extents) {
+  ReferenceCollector collector(extents);
   collector.AddListing(listing);
   return collector.TakeReferences();
 }
 
-StatusOr<std::vector<Reference>> ListReferences(ObjectKind kind, std::string_view bytes) {
-  ReferenceCollector collector;
+StatusOr<std::vector<Reference>> ListReferences(ObjectKind kind, std::string_view bytes,
+                                                std::vector<Extent>* extents) {
+  ReferenceCollector collector(extents);
   if (kind == ObjectKind::kCatalog) {
     ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, DecodeCatalog(bytes));
     collector.AddListing(*listing);
   } else if (kind == ObjectKind::kExtentPage) {
-    ZENITH_ASSIGN_OR_RETURN(const std::vector<Extent> extents, DecodeExtentPage(bytes));
-    collector.AddExtents(extents);
+    ZENITH_ASSIGN_OR_RETURN(const std::vector<Extent> page, DecodeExtentPage(bytes));
+    collector.AddExtents(page);
   } else if (kind == ObjectKind::kKeyList) {
     ZENITH_ASSIGN_OR_RETURN(const KeyList list, DecodeKeyList(bytes));
     if (list.previous) collector.AddObject(ObjectKind::kKeyList, *list.previous);

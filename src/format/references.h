@@ -22,8 +22,11 @@ struct Reference {
 
 // Each function returns the distinct objects referred to directly, in order of first use.
 std::vector<Reference> ListReferences(const Manifest& manifest);
-std::vector<Reference> ListReferences(const Listing& listing);
+// Unless `extents` is null, these two append each extent with a block to it.
+std::vector<Reference> ListReferences(const Listing& listing,
+                                      std::vector<Extent>* extents = nullptr);
 // Decodes the already verified `bytes`. A pack refers to nothing.
-StatusOr<std::vector<Reference>> ListReferences(ObjectKind kind, std::string_view bytes);
+StatusOr<std::vector<Reference>> ListReferences(ObjectKind kind, std::string_view bytes,
+                                                std::vector<Extent>* extents = nullptr);
 
 }  // namespace zenith

@@ -49,6 +49,16 @@ std::shared_ptr<const ExportIndex> ExportReader::GetIndex() const {
   return index_;
 }
 
+Status ExportReader::MakeOutsideError() const {
+  return NotFoundError("{} {}; add it with `zenith export`", kOutsideExportMessage, Quote(store_));
+}
+
+Status ExportReader::CheckExtent(const Extent& extent) const {
+  const std::shared_ptr<const ExportIndex> index = GetIndex();
+  // A restarted daemon may get a read before it has loaded the index.
+  return index == nullptr || index->IsExported(extent) ? OkStatus() : MakeOutsideError();
+}
+
 StatusOr<std::string> ExportReader::ReadRange(const ObjectRef& object, uint64_t offset,
                                               uint64_t size) {
   if (GetIndex() == nullptr) ZENITH_RETURN_IF_ERROR(UpdateIndex());
@@ -57,10 +67,7 @@ StatusOr<std::string> ExportReader::ReadRange(const ObjectRef& object, uint64_t 
   const std::shared_ptr<FileCache> files = files_;
   lock.unlock();
   const ExportedObject* exported = index->FindObject(object.hash);
-  if (exported == nullptr) {
-    return NotFoundError("{} {}; add it with `zenith export`", kOutsideExportMessage,
-                         Quote(store_));
-  }
+  if (exported == nullptr) return MakeOutsideError();
   const std::string path = GetSegmentPath(store_, exported->segment_number);
   MutexLock open_lock(open_mutex_);
   std::shared_ptr<File> file = files->Find(exported->segment_number).value_or(nullptr);

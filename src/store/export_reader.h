@@ -19,7 +19,7 @@ StatusOr<ExportIndex> LoadExportIndex(const std::string& store,
 bool IsOutsideExportError(const Status& error);
 
 // Thousands of nodes share the metadata server of a store, so a reader opens each file once.
-// Thread-safe. All methods but GetIndex block.
+// Thread-safe. Methods block unless they say otherwise.
 class ExportReader {
  public:
   // `file_system` must outlive the reader.
@@ -28,13 +28,18 @@ class ExportReader {
 
   // Loads the index if another export has replaced it.
   Status UpdateIndex();
-  // Null until UpdateIndex has succeeded.
+  // Null until UpdateIndex has succeeded. Never blocks.
   std::shared_ptr<const ExportIndex> GetIndex() const;
 
   // Returns `size` unverified bytes at `offset` of `object`, or kNotFound if it was not exported.
   StatusOr<std::string> ReadRange(const ObjectRef& object, uint64_t offset, uint64_t size);
+  // Returns kNotFound unless an exported file has `extent`, whose pack may be exported all the
+  // same. Never blocks.
+  Status CheckExtent(const Extent& extent) const;
 
  private:
+  Status MakeOutsideError() const;
+
   const std::string store_;
   FileSystem& file_system_;
   Mutex update_mutex_;

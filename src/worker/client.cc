@@ -48,10 +48,12 @@ class ClientImpl final : public Client {
     if (options_.enable_speculation) planner_.LoadIndex();
     ZENITH_RETURN_IF_ERROR(tracker_.Start());
     if (!options_.tag.empty()) ZENITH_RETURN_IF_ERROR(tag_follower_.Start());
-    const Revision first =
-        options_.tag.empty() ? tracker_.GetRevision() : tag_follower_.GetRevision();
-    ZENITH_RETURN_IF_ERROR(state_.ApplyFloor(first.number, *tracker_.GetManifest(),
-                                             tag_follower_.FindVoidedRevision().has_value()));
+    if (!ApplyFloor().ok()) {
+      // A proxy may have sent an older copy of the manifest than another mount has seen.
+      if (tracker_.Refresh(/*bypass_cache=*/true).ok() && !options_.tag.empty())
+        tag_follower_.Update(/*may_advance=*/true);
+      ZENITH_RETURN_IF_ERROR(ApplyFloor());
+    }
     poller_.Start();
     return OkStatus();
   }
@@ -181,6 +183,13 @@ class ClientImpl final : public Client {
   }
 
  private:
+  Status ApplyFloor() {
+    const Revision first =
+        options_.tag.empty() ? tracker_.GetRevision() : tag_follower_.GetRevision();
+    return state_.ApplyFloor(first.number, *tracker_.GetManifest(),
+                             tag_follower_.FindVoidedRevision().has_value());
+  }
+
   const ClientOptions options_;
   const std::unique_ptr<ErrorLog> errors_;
   const std::unique_ptr<ReadHealth> read_health_;
@@ -203,7 +212,7 @@ class ClientImpl final : public Client {
        [this](LoadContext& loads) { return catalogs_.MakeCacheReader(loads); }}};
   // A store keeps the packs that a purge has withdrawn, and may lack their replacements.
   CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_,
-                         options_.store != nullptr ? nullptr : &relocator_};
+                         options_.store != nullptr ? nullptr : &relocator_, options_.store.get()};
   BlockCache block_cache_{[this] {
     const uint64_t catalog_bytes = GetShareBytes(kCatalogMemory);
     return GetShareBytes(kDecodedBlockMemory) + catalog_bytes -

@@ -23,7 +23,8 @@ struct ClientOptions {
   bool follows_published_replicas = true;
   PeerOptions peers;
   PublicKey trusted_root;
-  std::string cache_directory;  // Created if missing.
+  std::string cache_directory;    // Created if missing.
+  bool is_default_cache = false;  // Then only the last name of its path is the same for each job.
   uint64_t cache_bytes = 20 * kGiB;
   bool caches_objects = true;  // Otherwise the directory holds only the records of revisions.
   bool allows_direct_cache_writes = true;  // See CacheWriter.

@@ -13,11 +13,12 @@ StatusOr<std::string> CopyBytes(const StatusOr<SharedBytes>& bytes) {
 }  // namespace
 
 CatalogStore::CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache,
-                           ThreadPool& pool, ExtentRelocator* relocator)
+                           ThreadPool& pool, ExtentRelocator* relocator, const ExportReader* store)
     : blocks_(blocks),
       cache_(std::move(cache)),
       pool_(pool),
       relocator_(relocator),
+      store_(store),
       blocking_reader_([this](const ObjectRef& object) { return WaitForObject(object); }, cache_),
       local_reader_(
           [this](const ObjectRef& object) -> StatusOr<std::string> {
@@ -82,7 +83,10 @@ TreeReader CatalogStore::MakeReader(LoadContext& loads) {
   return TreeReader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
       cache_,
-      [this, &loads](const TreeReader& reader, std::span<FileExtent> extents) {
+      [this, &loads](const TreeReader& reader, std::span<FileExtent> extents) -> Status {
+        for (const FileExtent& item : store_ != nullptr ? extents : extents.first(0)) {
+          ZENITH_RETURN_IF_ERROR(store_->CheckExtent(item.extent));
+        }
         return relocator_ ? relocator_->RelocateExtents(reader, prefetching_reader_, extents, loads)
                           : OkStatus();
       });

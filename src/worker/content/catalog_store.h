@@ -5,6 +5,7 @@
 #include <string>
 
 #include "catalog/tree_reader.h"
+#include "store/export_reader.h"
 #include "worker/content/block_store.h"
 #include "worker/content/extent_relocator.h"
 
@@ -13,9 +14,10 @@ namespace zenith {
 // All its readers share one cache. Thread-safe.
 class CatalogStore {
  public:
-  // Attempts that follow a wait run on `pool`.
+  // Attempts that follow a wait run on `pool`. With `store`, MakeReader refuses the extents of the
+  // files that are outside that export.
   CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cache, ThreadPool& pool,
-               ExtentRelocator* relocator = nullptr);
+               ExtentRelocator* relocator = nullptr, const ExportReader* store = nullptr);
 
   // Returns the verified bytes of any object, or a pending error.
   StatusOr<SharedBytes> LoadObject(const ObjectRef& object, LoadContext& loads);
@@ -57,6 +59,7 @@ class CatalogStore {
   const std::shared_ptr<CatalogCache> cache_;
   ThreadPool& pool_;
   ExtentRelocator* const relocator_;
+  const ExportReader* const store_;
   const TreeReader blocking_reader_;
   const TreeReader local_reader_;
   const TreeReader memory_reader_;

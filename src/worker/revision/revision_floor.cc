@@ -115,7 +115,9 @@ StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const st
 StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions& options,
                                                              const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory("zenith-mount"));
-  const auto cache_path = (std::filesystem::path(options.cache_directory) / "").lexically_normal();
+  const std::filesystem::path full_path = options.cache_directory;
+  const auto cache_path =
+      options.is_default_cache ? full_path.filename() : (full_path / "").lexically_normal();
   utsname host = {};  // Machines may share the directory.
   uname(&host);
   const std::string name =
@@ -127,6 +129,7 @@ StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions
   floor->trusted_root_ = options.trusted_root;
   floor->name_ = name;
   ZENITH_ASSIGN_OR_RETURN(floor->file_, OpenOrCreateFile(directory, name, O_RDWR));
+  floor->initial_record_ = ReadSector(floor->file_);
 
   // Independent pilot jobs mount at the same path, each in its own namespace.
   const bool is_pilot = IsSingleUserNamespace();
@@ -174,8 +177,8 @@ uint64_t RevisionFloor::LoadOwnNumber(const KeyList& key_list) const {
   return ParseNumber(ReadSector(file_), key_list);
 }
 
-std::map<std::string, uint64_t> RevisionFloor::LoadNumbers(const KeyList& key_list) const {
-  std::map<std::string, uint64_t> numbers = {{name_, LoadOwnNumber(key_list)}};
+std::map<std::string, uint64_t> RevisionFloor::ListInitialNumbers(const KeyList& key_list) const {
+  std::map<std::string, uint64_t> numbers = {{name_, ParseNumber(initial_record_, key_list)}};
   for (const auto& [name, text] : earlier_records_) {
     if (IsSameRepository(SplitRecord(text), key_list, trusted_root_))
       numbers[name] = ParseNumber(text, key_list);
@@ -184,8 +187,8 @@ std::map<std::string, uint64_t> RevisionFloor::LoadNumbers(const KeyList& key_li
 }
 
 uint64_t RevisionFloor::LoadNumber(const KeyList& key_list) const {
-  uint64_t max_number = 0;
-  for (const auto& [name, number] : LoadNumbers(key_list))
+  uint64_t max_number = LoadOwnNumber(key_list);
+  for (const auto& [name, number] : ListInitialNumbers(key_list))
     max_number = std::max(max_number, number);
   return max_number;
 }
@@ -193,7 +196,7 @@ uint64_t RevisionFloor::LoadNumber(const KeyList& key_list) const {
 Status RevisionFloor::CheckRevision(uint64_t number, const VerifiedManifest& adopted) const {
   uint64_t min_number = number;
   std::string paths;
-  for (const auto& [name, recorded_number] : LoadNumbers(adopted.key_list)) {
+  for (const auto& [name, recorded_number] : ListInitialNumbers(adopted.key_list)) {
     min_number = std::max(min_number, recorded_number);
     if (recorded_number > number) paths += " " + Quote(directory_ + "/" + name);
   }

@@ -23,7 +23,8 @@ class RevisionFloor {
   static StatusOr<std::unique_ptr<RevisionFloor>> Open(const ClientOptions& options,
                                                        const std::string& mount_point);
 
-  // Fails if `number` is below the record, unless the key list of `adopted` voids that.
+  // Fails if `number` is below the record at the time of Open, unless the key list of `adopted`
+  // voids that. Another mount may have raised it since.
   Status CheckRevision(uint64_t number, const VerifiedManifest& adopted) const;
   // Durably records `number`, which `manifest` names, unless CheckRevision would refuse it. Logs a
   // failure.
@@ -38,13 +39,14 @@ class RevisionFloor {
   // names the mount point's last record.
   Status OpenRecordList(const std::string& list_name, const std::string& pointer_name);
   uint64_t LoadOwnNumber(const KeyList& key_list) const;
-  // Returns the numbers of all records that count, by name.
-  std::map<std::string, uint64_t> LoadNumbers(const KeyList& key_list) const;
+  // Returns the numbers that all records that count had in Open, by name.
+  std::map<std::string, uint64_t> ListInitialNumbers(const KeyList& key_list) const;
 
   std::string directory_;
   PublicKey trusted_root_;
   std::string name_;
   FileDescriptor file_;
+  std::string initial_record_;
   // The text of the records that the mount point used with another cache, root key or host name.
   std::map<std::string, std::string> earlier_records_;
   // The append-only list of the mount point's records. Closed once it has `unlisted_names_`.
