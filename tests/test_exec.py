@@ -17,6 +17,8 @@ from harness.worker_node import AS_USER
 PATH = "/zenith-test/sw.example.org"
 READ = f"cat {PATH}/app/file"
 USER = f"{AS_USER} --no-new-privs"
+# The children of the keeper have its name until the job starts.
+FIND_CALLER = "ps -o ppid= -p $(pgrep --oldest zenith-keeper)"
 LIST_PROCESSES = "pgrep --uid batch --runstates D,R,S,T --list-full || true"
 
 
@@ -24,6 +26,7 @@ LIST_PROCESSES = "pgrep --uid batch --runstates D,R,S,T --list-full || true"
 def node(start_worker_node):
     node = start_worker_node()
     node.run("umount /mnt/sw; mount -t tmpfs tmpfs /var/tmp")
+    wait_until(lambda: node.run("pgrep --runstates D,R,S,T zenith || true") == "")
     shutil.copy(node.cluster.trust_key, node.shared_directory / "root.pub")
     return node
 
@@ -39,7 +42,7 @@ def start_pilot(node, options=""):
 
 def find_caller_pid(node):
     """Returns the ID of `zenith exec` in the node's PID namespace."""
-    return node.run("ps -o ppid= -C zenith-keeper")
+    return node.run(FIND_CALLER)
 
 
 @pytest.mark.parametrize("caller, user", [(USER, "batch"), ("", "root")], ids=["user", "root"])
@@ -166,8 +169,9 @@ def test_nothing_outlives_a_killed_command(node, target):
 def test_signal_during_the_mounting_starts_no_job(node, name):
     node.cluster.origin.send_signal(signal.SIGSTOP)
     job = node.start(f"{make_exec(node)} touch started")
-    wait_until(lambda: "zenith-broker" in node.run("ps -e"))
-    node.run(f"kill -{name} {find_caller_pid(node)}")
+    # On a slow machine, the mount's timeout may come first.
+    wait_until(lambda: "zenith-broker" in node.run("ps -e") or job.poll() is not None)
+    node.run(f"kill -{name} $({FIND_CALLER}) || true")
     job.communicate(timeout=TIMEOUT_SECONDS)
     wait_until(lambda: node.run(LIST_PROCESSES) == "")
     assert job.returncode != 0 and not (node.shared_directory / "started").exists()

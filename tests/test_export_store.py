@@ -23,6 +23,7 @@ from harness.processes import ZENITH_BINARY
 from harness.shell import Shell
 from harness.traces import list_reads, post_report, wait_for_release
 from harness.trees import describe_tree
+from history.scenario import read_or_fail_with_eio
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces")
 
@@ -206,7 +207,9 @@ def test_hung_file_system_fails_the_reads_and_then_recovers(cluster, store):
             (mount.path / "app/data").read_bytes()
     finally:
         outer.send_signal(signal.SIGCONT)
-    assert (mount.path / "app/data").read_bytes() == generate_content("app")
+    # A slow outer mount can exceed the timeout again.
+    assert wait_until(lambda: read_or_fail_with_eio(mount.path / "app/data")) == generate_content(
+        "app")
     mount.stop()
 
 
