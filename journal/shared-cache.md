@@ -43,6 +43,11 @@ stay, and the change deleted few lines. Each repository has a directory; the fir
 
 - The first version read the table at every check of the directory. The test with a hung disk showed that the check then waited for the disk,
   which it never did before. An idle mount now compares the table's modification time first.
+- The smallest `--cache-size` applied at first. A review showed that one small pilot then emptied what other mounts had prefetched. Each process now
+  announces its limit as a lock on the byte at that offset, which ends with it, and the largest applies.
+- The concurrent test once found a corrupt entry. A slow process can create an evicted number again, and a reader then paired the old index with the
+  new data, or the reverse. Verification made that a miss. Opening now checks that the first file is still linked, nothing is truncated, and nothing
+  is appended to files that do not match.
 - A starting mount compared its revision with the floor's present number. Another mount of the same cache could raise that meanwhile, and the
   new one was refused. It now compares with the number from before its start.
 

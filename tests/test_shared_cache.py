@@ -11,6 +11,7 @@ from harness import ZENITH_BINARY, Cluster, run_zenith, wait_until
 from harness.cluster import Mount
 from harness.exports import MIB, generate_content
 from harness.shell import Shell
+from harness.system_mount import start_reader
 
 
 @pytest.fixture
@@ -134,3 +135,19 @@ def test_twenty_pilots_use_one_cache(cluster, cache_directory):
             pilot = stack.enter_context(Shell(*command))
             assert pilot.run("sha256sum /mnt/app/data").split()[0] == expected.decode()
     assert [path.name for path in cache_directory.glob("data-*")] == ["data-0"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces")
+def test_cache_returns_to_its_limit_once_the_previous_mount_has_ended(cluster):
+    cache_bytes = 32 << 20
+    cluster.start_origin()
+    cluster.publish({name: os.urandom(24 << 20) for name in ("first", "second")}, "app")
+    mount = cluster.start_mount("--cache-size", cache_bytes)
+    run_zenith("prefetch", mount.path / "app/first")
+    with contextlib.ExitStack() as stack:
+        stack.callback(mount.process.wait, 60)
+        stack.callback(mount.process.terminate)
+        stack.enter_context(start_reader([ZENITH_BINARY, "run", mount.path, "--"], "/dev/null"))
+        subprocess.run(["umount", "--lazy", mount.path], check=True)
+        run_zenith("prefetch", mount.start().path / "app/second")
+    wait_until(lambda: count_cached_bytes(mount.cache_directory) <= cache_bytes)

@@ -15,7 +15,7 @@ A mount that finds `data-0` locked fills `data-1`. Later mounts read that direct
 ## Fix
 
 The directories that no process has locked count towards the limit. Each new byte evicts two of theirs until the cache fits. A read copies
-an entry into the mount's own directory.
+an entry into the mount's own directory. That now applies only to mounts of released versions, since the others [share one directory](../shared-cache.md).
 
 ## Failed attempts
 
@@ -32,4 +32,4 @@ mount.
 `WorkerCacheTest.NewEntriesEvictThoseOfEndedProcessesOnly`. The script passes.
 
 `test_cache_returns_to_its_limit_once_the_previous_mount_has_ended`
-in tests/known_bugs/test_mount_bugs.py shows what is open.
+is in tests/test_shared_cache.py.

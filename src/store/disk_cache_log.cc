@@ -18,12 +18,18 @@ constexpr size_t kMaxContinuedSegmentCount = 64;
 // Each failed attempt means that another process has created a segment.
 constexpr int kMaxCreationAttempts = 4096;
 
+// True if another process has locked or evicted the segment that was to be opened.
+bool IsLostRace(const Status& status) {
+  return absl::IsAlreadyExists(status) || absl::IsAborted(status);
+}
+
 }  // namespace
 
 DiskCacheLog::DiskCacheLog(const DiskCacheOptions& options, DiskCacheIndex& index)
     : options_(options),
       index_(index),
-      directory_lock_(*options.file_system, options.directory, options.is_shared),
+      directory_lock_(*options.file_system, options.directory, options.is_shared,
+                      options.max_bytes),
       space_check_interval_bytes_(kMinSpaceCheckIntervalBytes) {}
 
 Status DiskCacheLog::Load() {
@@ -38,7 +44,7 @@ Status DiskCacheLog::Load() {
     // A crash has left one of the two files, or another process is creating or evicting them.
     if (options_.is_shared && absl::IsNotFound(status))
       status = LoadSegment(number, Access::kAppend, kStartup);
-    if (!status.ok() && !options_.is_read_only && !absl::IsAlreadyExists(status)) return status;
+    if (!status.ok() && !options_.is_read_only && !IsLostRace(status)) return status;
     SealSegment();
     LimitEntryCount(options_.max_entries);
   }
@@ -95,8 +101,14 @@ void DiskCacheLog::LoadChanges() {
     if (change.record_count != SegmentChange::kEvicted) FollowSegment(change.number);
   }
   // Simultaneous appends may have used the same free space.
-  if (!changes.empty() && index_.GetStatistics().used_bytes > options_.max_bytes)
-    EnsureFreeSpace(0).IgnoreError();
+  if (!changes.empty()) EnforceCapacity();
+}
+
+void DiskCacheLog::EnforceCapacity() {
+  const DiskCacheStatistics statistics = index_.GetStatistics();
+  if (statistics.used_bytes <= statistics.capacity_bytes) return;
+  UpdateCapacity();
+  EnsureFreeSpace(0).IgnoreError();
 }
 
 void DiskCacheLog::CheckFiles(std::span<const CacheSegmentPtr> segments,
@@ -124,7 +136,7 @@ void DiskCacheLog::CheckFiles(std::span<const CacheSegmentPtr> segments,
     const CacheSegmentPtr known = index_.FindSegment(number);
     if (known == nullptr || known->HasUnrecordedData()) FollowSegment(number);
   }
-  if (index_.GetStatistics().used_bytes > options_.max_bytes) EnsureFreeSpace(0).IgnoreError();
+  EnforceCapacity();
 }
 
 bool DiskCacheLog::DetectModification(CacheSegment& segment) {
@@ -187,7 +199,7 @@ bool DiskCacheLog::CanAppend(const CacheSegment& segment, uint64_t byte_count) c
       segment.number() >= std::min(index_.GetLastCorruptNumber(), last_number_);
   return (segment.data_bytes() == 0 || segment.data_bytes() + byte_count <= GetMaxSegmentBytes()) &&
          segment.record_count() <= options_.max_entries / 16 && is_recent &&
-         !segment.IsUnlinked() && !segment.IsTruncated();
+         segment.is_consistent() && !segment.IsUnlinked() && !segment.IsTruncated();
 }
 
 Status DiskCacheLog::OpenSegment(uint64_t byte_count) {
@@ -198,7 +210,7 @@ Status DiskCacheLog::OpenSegment(uint64_t byte_count) {
   ZENITH_RETURN_IF_ERROR(directory_lock_.AcquireLock(/*timeout=*/{}));
   const auto try_segment = [&](uint32_t number) -> StatusOr<bool> {
     const Status status = LoadSegment(number, Access::kAppend, kOtherProcess);
-    if (absl::IsAlreadyExists(status)) return false;
+    if (IsLostRace(status)) return false;
     ZENITH_RETURN_IF_ERROR(status);
     if (CanAppend(*open_segment_, byte_count)) return true;
     SealSegment();
@@ -235,11 +247,12 @@ void DiskCacheLog::LimitDirtyBytes() {
 void DiskCacheLog::UpdateCapacity() {
   const StatusOr<DiskSpace> space = options_.file_system->GetDiskSpace(options_.directory);
   unchecked_bytes_ = 0;
-  if (!space.ok() || space->total_bytes == 0) return index_.SetCapacity(options_.max_bytes);
+  const uint64_t max_bytes = directory_lock_.FindLargestLimit();
+  if (!space.ok() || space->total_bytes == 0) return index_.SetCapacity(max_bytes);
   const uint64_t available = index_.GetStatistics().used_bytes + space->available_bytes;
   const uint64_t reserve =
       std::min({options_.min_free_bytes, space->total_bytes / 50, available / 2});
-  index_.SetCapacity(std::min(options_.max_bytes, available - reserve));
+  index_.SetCapacity(std::min(max_bytes, available - reserve));
   space_check_interval_bytes_ =
       std::clamp(reserve / 16, kMinSpaceCheckIntervalBytes, kMaxSpaceCheckIntervalBytes);
 }

@@ -46,6 +46,7 @@ class DiskCacheLog {
   void SealSegment();
   void LimitDirtyBytes();
   void UpdateCapacity();
+  void EnforceCapacity();
   Status EnsureFreeSpace(uint64_t required_bytes);
   void LimitEntryCount(uint64_t max_count);
   bool EvictOldestSegment();

@@ -47,6 +47,11 @@ ino_t GetInodeNumber(const File& file) {
   return attributes.st_ino;
 }
 
+bool IsFileUnlinked(const File& file) {
+  struct stat attributes {};
+  return fstat(file.descriptor(), &attributes) == 0 && attributes.st_nlink == 0;
+}
+
 // Returns false if that is unknown.
 bool IsOtherFileAtPath(int descriptor, FileSystem& file_system, const std::string& path) {
   const StatusOr<FileDescriptor> file = file_system.OpenDescriptor(path, O_RDONLY, 0);
@@ -98,18 +103,14 @@ StatusOr<std::vector<CacheRecord>> CacheSegment::Open(Access access) {
                                 : PathError("lock", index_path);
   }
   ZENITH_ASSIGN_OR_RETURN(data_, file_system_.OpenFile(path_prefix_ + kDataSuffix, mode, 0600));
-  auto records = ReadRecords(*index);
-  if (!records.ok()) records = std::vector<CacheRecord>();
-  if (access == Access::kAppend) {
-    if (record_count_ == 0 && (data_bytes_ > 0 || index->GetSize().value_or(1) > 0)) {
-      for (const char* suffix : {kIndexSuffix, kDataSuffix}) {
-        ZENITH_RETURN_IF_ERROR(
-            file_system_.OpenFile(path_prefix_ + suffix, OpenMode::kTruncate, 0600).status());
-      }
-    }
-    index_ = std::move(index);
-  }
+  // After an eviction, which removes the index first, a slow process may create the segment again.
+  if (IsFileUnlinked(*index)) return AbortedError("{} was removed", index_path);
+  const std::vector<CacheRecord> records = ReadRecords(*index).value_or(std::vector<CacheRecord>());
   ZENITH_ASSIGN_OR_RETURN(data_bytes_, data_->GetSize());
+  // Otherwise the files may be of different segments, and old records would name new data.
+  is_consistent_ = record_count_ > 0 ? loaded_count_ == record_count_
+                                     : data_bytes_ == 0 && index->GetSize().value_or(1) == 0;
+  if (access == Access::kAppend) index_ = std::move(index);
   RecordAttributes();
   return records;
 }
@@ -117,7 +118,9 @@ StatusOr<std::vector<CacheRecord>> CacheSegment::Open(Access access) {
 StatusOr<std::vector<CacheRecord>> CacheSegment::ReadNewRecords() {
   ZENITH_ASSIGN_OR_RETURN(const auto index,
                           file_system_.OpenFile(path_prefix_ + kIndexSuffix, OpenMode::kRead));
-  return ReadRecords(*index);
+  StatusOr<std::vector<CacheRecord>> records = ReadRecords(*index);
+  if (records.ok() && IsUnlinked()) records->clear();  // They may be of a later segment.
+  return records;
 }
 
 // A writer appends the data before its records, so this reads them in the opposite order.
@@ -299,10 +302,7 @@ CacheSegment::FileState CacheSegment::GetFileState(const std::set<std::string>& 
   return is_complete ? FileState::kComplete : FileState::kIncomplete;
 }
 
-bool CacheSegment::IsUnlinked() const {
-  struct stat attributes {};
-  return fstat(descriptor(), &attributes) == 0 && attributes.st_nlink == 0;
-}
+bool CacheSegment::IsUnlinked() const { return IsFileUnlinked(*data_); }
 
 bool CacheSegment::IsSameFile(const CacheSegment& other) const {
   return GetInodeNumber(*data_) == GetInodeNumber(*other.data_);

@@ -62,6 +62,7 @@ class CacheSegment {
 
   // Returns the entries. Files of another version give an empty segment. kAppend creates missing
   // files and locks the segment until Seal, or returns kAlreadyExists if another process has it.
+  // Returns kAborted if the segment is evicted meanwhile.
   StatusOr<std::vector<CacheRecord>> Open(Access access);
   // Returns the entries that another process has appended since the last call, or since Open.
   StatusOr<std::vector<CacheRecord>> ReadNewRecords();
@@ -109,6 +110,8 @@ class CacheSegment {
     return kOverheadBytes + data_bytes_ + record_count_ * sizeof(CacheRecord);
   }
 
+  // False if Open has found files that do not match. Such a segment must not be appended to.
+  bool is_consistent() const { return is_consistent_; }
   uint32_t number() const { return number_; }
   int descriptor() const { return data_->descriptor(); }
   uint64_t data_bytes() const { return data_bytes_; }
@@ -141,6 +144,7 @@ class CacheSegment {
   std::unique_ptr<File> index_;
   std::unique_ptr<File> direct_data_;  // The data file with O_DIRECT, opened on first use.
   std::atomic<bool> is_name_durable_ = false;
+  bool is_consistent_ = false;
   bool has_direct_write_failed_ = false;
   uint64_t data_bytes_ = 0;
   uint64_t dirty_bytes_ = 0;

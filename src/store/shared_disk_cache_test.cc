@@ -81,6 +81,36 @@ TEST_F(SharedDiskCacheTest, AllProcessesStayWithinOneLimitAndEvictTheOldestEntri
   }
 }
 
+TEST_F(SharedDiskCacheTest, LargestLimitOfTheRunningProcessesApplies) {
+  auto large_cache = OpenCache();
+  PutRange(*large_cache, 0, 100);
+  options_.max_bytes /= 8;
+  const auto caches = OpenCaches(2);
+  PutRange(*caches[0], 100, 150);
+  ASSERT_OK(caches[1]->DropRemovedEntries());
+  EXPECT_EQ(OpenCache()->GetStatistics().entry_count, 150);
+  large_cache.reset();
+  OpenCache();
+  EXPECT_LE(SumFileSizes(), options_.max_bytes);
+}
+
+TEST_F(SharedDiskCacheTest, FilesOfASegmentThatWasCreatedTwiceAreNeverPaired) {
+  for (const char* suffix : {".cache-index", ".cache-data"}) {
+    fs::remove_all(options_.directory);
+    PutRange(*OpenCache(), 0, 3);
+    const auto caches = OpenCaches(2);
+    // As in an eviction that has stalled between the two files.
+    fs::remove(options_.directory + "/0000000001" + suffix);
+    PutRange(*OpenCache(), 3, 10);
+    LoadForeignEntries(*caches[0]);
+    const auto late_cache = OpenCache();
+    for (DiskCache* cache : {caches[0].get(), caches[1].get(), late_cache.get()}) {
+      for (uint64_t number = 0; number < 10; ++number) cache->Get(MakeHash(number));
+      EXPECT_EQ(cache->GetStatistics().corrupt_entry_count, 0) << suffix;
+    }
+  }
+}
+
 TEST_F(SharedDiskCacheTest, ProcessThatWasIdleWritesBehindTheNewestEntries) {
   const auto caches = OpenCaches(2);
   PutRange(*caches[0], 0, 1);
@@ -151,11 +181,12 @@ TEST_F(SharedDiskCacheTest, OpensWhatACrashLeavesAndExcludesAnUnsharedProcess) {
   fs::remove(options_.directory + "/0000000002.cache-data");
   auto cache = OpenCache();
   EXPECT_EQ(cache->GetStatistics().entry_count, 24);
-  EXPECT_EQ(SumFileSizes(), 24 * MakeContent(49).size());
+  PutRange(*cache, 100, 400);
+  EXPECT_FALSE(fs::exists(options_.directory + "/0000000001.cache-data"));
   options_.is_shared = false;
   EXPECT_THAT(DiskCache::Open(options_), HasError(StatusCode::kFailedPrecondition, "in use"));
   cache.reset();
-  EXPECT_EQ(OpenCache()->Get(MakeHash(49)), MakeContent(49));
+  EXPECT_EQ(OpenCache()->Get(MakeHash(399)), MakeContent(399));
 }
 
 TEST_F(SharedDiskCacheTest, ConcurrentProcessesCorruptNothing) {

@@ -12,7 +12,6 @@ import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
 from harness.fault_relay import FaultRelay
-from harness.system_mount import start_reader
 from test_mount_cache_faults import make_records_read_only
 from test_mount_offline import PACKAGES, publish_and_wait_for_adoption
 from test_mount_preload import imitate_blocked_store
@@ -95,26 +94,6 @@ def test_reader_fails_if_a_blocked_store_keeps_its_killed_mount_connected(cluste
 def test_mount_through_fusermount_drops_inodes_on_older_kernels(run_script, cluster):  # noqa: F811
     """Z94"""
     check_inode_limit_through_fusermount(run_script, cluster)
-
-
-def test_cache_returns_to_its_limit_once_the_previous_mount_has_ended(cluster):
-    """Z99"""
-    cache_bytes = 32 << 20
-    cluster.start_origin()
-    cluster.publish({name: os.urandom(24 << 20) for name in ("first", "second")}, "app")
-    mount = cluster.start_mount("--cache-size", cache_bytes)
-    run_zenith("prefetch", mount.path / "app/first")
-    with contextlib.ExitStack() as stack:
-        stack.callback(mount.process.wait, 60)
-        stack.callback(mount.process.terminate)
-        stack.enter_context(start_reader([ZENITH_BINARY, "run", mount.path, "--"], "/dev/null"))
-        subprocess.run(["umount", "--lazy", mount.path], check=True)
-        run_zenith("prefetch", mount.start().path / "app/second")
-
-    def count_cached_bytes():
-        return sum(512 * path.stat().st_blocks for path in mount.cache_directory.glob("data-*/*"))
-
-    wait_until(lambda: count_cached_bytes() < 1.1 * cache_bytes, "the cache to shrink", timeout=10)
 
 
 def test_crash_in_an_outage_is_invisible_without_the_root_catalog_on_disk(
