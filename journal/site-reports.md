@@ -11,8 +11,8 @@ days, and only root could read why a job had started slowly.
   repeating either is harmless. The origin answers with the number of its record. A new number makes the proxy send all uses again, which covers a
   restart, a lost disk and a standby with one rule. Replicating the table through the replicas was rejected: it would add a protocol for data that the
   sites have anyway.
-- **A new origin must not pass `--wait` with the first three sites.** It notices that it is new when an unknown site names a record, or began before
-  it. Waiting after every start would have delayed each test cluster by 30 s.
+- **A new origin must not pass `--wait` with the first three sites.** It notices that it is new when a site that is unknown, or was long silent,
+  names another record or began before it. A first version missed the long silence, so a returning origin skipped the sites as silent. Waiting after every start would have delayed each test cluster by 30 s.
 - **Workers report uses themselves.** Traces are sampled, and a warm job has none. They still count, because released workers send nothing else.
 - **Directories, not releases.** Only the tree tells what a release is, and workers and proxies lack most of it. Ending a path at `lib` or `bin` leaves a
   few keys per release. A full table merges keys instead of dropping them, since the dangerous error is to call a used release unused.

@@ -27,6 +27,7 @@ polyline{fill:none;stroke:var(--data);stroke-width:2}
 .scroll{overflow-x:auto}table{border-collapse:collapse;width:100%}
 th,td{padding:4px 8px;border-bottom:1px solid var(--line);text-align:right;vertical-align:top;white-space:nowrap}
 .text{text-align:left;white-space:normal;overflow-wrap:anywhere;min-width:9em;max-width:26em;overflow:hidden}
+#sites .text:last-child{min-width:20em}
 .current{color:var(--good)}.behind{color:var(--late)}.silent,.bad{color:var(--bad)}input{width:5em}
 )";
 

@@ -15,6 +15,8 @@ constexpr int64_t kMinSiteLifetimeSeconds = 7 * kDaySeconds;  // In a full table
 // Workers keep their uses until a proxy takes them, so a short interruption loses none.
 constexpr int64_t kMaxUsageGapSeconds = 3600;
 constexpr int64_t kIntervalsPerRefill = 3;
+constexpr int64_t kMinAbsenceSeconds = 600;
+constexpr int64_t kTimeToleranceSeconds = 3;  // Ages are rounded, and take time to arrive.
 
 int64_t GetReportTime(const std::pair<const std::string, ProxyRecord>& item) {
   return item.second.report_unix_seconds;
@@ -59,17 +61,22 @@ StatusOr<uint64_t> GridTable::AddReport(SiteReport report, int64_t now) {
   ZENITH_RETURN_IF_ERROR(MakeRoom(report, now));
   const auto [position, is_new_site] = state_.sites.try_emplace(report.site_name);
   SiteRecord& site = position->second;
-  if (is_new_site && (report.record_id != 0 || report.usage_begin_unix_seconds <
-                                                   start_unix_seconds_ - kIntervalsPerRefill)) {
-    const auto interval_seconds = static_cast<int64_t>((report.status.interval_ms + 999) / 1000);
-    if (refill_end_unix_seconds_ == 0)
-      refill_end_unix_seconds_ = now + kIntervalsPerRefill * interval_seconds;
-  }
+  const int64_t refill_seconds =
+      kIntervalsPerRefill * static_cast<int64_t>((report.status.interval_ms + 999) / 1000);
+  const bool was_absent = is_new_site || now - GetLastReportTime(*position) > kMinAbsenceSeconds;
+  ProxyRecord& proxy = site.proxies[report.status.name];
+  // A proxy that has restarted names no record.
+  const bool may_know_other_origin =
+      report.record_id != 0
+          ? report.record_id != proxy.record_id
+          : proxy.record_id == 0 &&
+                report.usage_begin_unix_seconds < start_unix_seconds_ - kTimeToleranceSeconds;
+  if (was_absent && may_know_other_origin)
+    refill_end_unix_seconds_ = std::max(refill_end_unix_seconds_, now + refill_seconds);
   for (auto& [key, use] : report.uses) {
     use.site_name = report.site_name;
     state_.usage.RecordUse(key, use);
   }
-  ProxyRecord& proxy = site.proxies[report.status.name];
   if (proxy.record_id == 0) proxy.record_id = next_record_id_++;
   proxy.status = std::move(report.status);
   proxy.report_unix_seconds = now;

@@ -38,6 +38,18 @@ std::string ReadText(ByteReader& reader) {
   return std::string(reader.ReadString(kMaxTextBytesInReport));
 }
 
+// U+202A to U+202E and U+2066 to U+2069, with which one name can look like another.
+bool HasDirectionControl(std::string_view text) {
+  for (; text.size() >= 3; text.remove_prefix(1)) {
+    const auto last_byte = static_cast<uint8_t>(text[2]);
+    if ((text.starts_with("\xe2\x80") && last_byte >= 0xaa && last_byte <= 0xae) ||
+        (text.starts_with("\xe2\x81") && last_byte >= 0xa6 && last_byte <= 0xa9)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::string ReadName(ByteReader& reader) {
   const std::string_view name = reader.ReadString();
   if (!ValidateSiteName(name).ok()) reader.Fail();
@@ -143,6 +155,8 @@ Status ValidateSiteName(std::string_view name) {
                                 name.size());
   }
   const size_t escape_count = std::ranges::count(name, '"') + std::ranges::count(name, '\\');
+  if (HasDirectionControl(name))
+    return InvalidArgumentError("a name may not change the direction of the text");
   if (Quote(name).size() == name.size() + escape_count + 2) return OkStatus();
   return InvalidArgumentError("{} is not printable UTF-8", Quote(name));
 }

@@ -102,6 +102,16 @@ TEST_F(ReportsTest, NewOriginGetsAllUsesWithTheirAges) {
   EXPECT_FALSE(GetState().may_lack_sites);
 }
 
+TEST_F(ReportsTest, OriginThatReturnsWithAnOldTableMayLackSitesButARestartedOneDoesNot) {
+  ReportFromProxy(proxy_);
+  for (const int64_t absence_seconds : {int64_t{5}, 2 * kDay}) {
+    GridState stored = GetState();
+    origin_.emplace(std::move(stored), now_ += absence_seconds);
+    ReportFromProxy(proxy_);
+    EXPECT_EQ(GetState().may_lack_sites, absence_seconds > kDay);
+  }
+}
+
 TEST_F(ReportsTest, UsesOfALostReportAreSentAgain) {
   ReportFromProxy(proxy_);
   ReportFromWorker(proxy_, {.uses = {{"app/v1", {now_}}}});
@@ -145,8 +155,9 @@ TEST_F(ReportsTest, MalformedReportsAreRefused) {
     return DecodeSiteReport(EncodeSiteReport(report, kStart), kStart).ok();
   };
   EXPECT_TRUE(is_accepted({"<b>\"Zürich\"\\", {"p"}}));
-  for (const std::string& name : {std::string(), std::string("a\n"), std::string("\x1b[2J"),
-                                  std::string("\xff"), std::string(129, 'a')}) {
+  for (const std::string& name :
+       {std::string(), std::string("a\n"), std::string("\x1b[2J"), std::string("\xff"),
+        std::string({'\xe2', '\x80', '\xae'}), std::string(129, 'a')}) {
     EXPECT_FALSE(is_accepted({name, {"p"}})) << Quote(name);
   }
   for (const char* key : {"/a", "a//b"})
