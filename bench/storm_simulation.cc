@@ -22,6 +22,10 @@ void AddOptions(CLI::App& app, StormOptions& options) {
   app.add_option("--window", options.arrival_window_s, "Seconds in which the workers arrive")
       ->check(CLI::NonNegativeNumber);
   add_positive("--proxy-mbit", options.proxy_mbit, "Of each proxy");
+  app.add_option("--proxy-loss", options.proxy_loss_fraction,
+                 "The fraction of packets that a busy proxy's link loses")
+      ->check(CLI::Range(0.0, 0.45));
+  add_positive("--start-kb", options.start_kb, "What each worker gets only from a proxy");
   add_positive("--worker-mbit", options.worker_mbit, "");
   add_positive("--oversubscription", options.rack_oversubscription, "Of a rack's uplink");
   add_positive("--lan-rtt-ms", options.round_trip_ms, "");
@@ -59,18 +63,20 @@ nlohmann::json DescribeResult(const StormResult& result) {
   const auto divide = [&](uint64_t count) {
     return std::round(static_cast<double>(count) / worker_count);
   };
-  return {{"p50_s", get_percentile(0.5)},
-          {"p99_s", get_percentile(0.99)},
-          {"max_s", get_percentile(1)},
-          {"proxy_copies", round(result.proxy_bytes / result.distinct_bytes)},
-          {"download_ratio", round((result.proxy_bytes + result.peer_bytes) / result.needed_bytes)},
-          {"far_fraction", round(result.far_peer_bytes / std::max(result.peer_bytes, 1.0))},
-          {"mean_claims", divide(result.claim_count)},
-          {"mean_inventories", divide(result.inventory_count)},
-          {"mean_peer_requests", divide(result.peer_request_count)},
-          {"mean_incomplete_responses", divide(result.incomplete_response_count)},
-          {"max_worker_requests", result.max_worker_request_count},
-          {"max_proxy_requests", result.max_proxy_request_count}};
+  return {
+      {"p50_s", get_percentile(0.5)},
+      {"p99_s", get_percentile(0.99)},
+      {"max_s", get_percentile(1)},
+      {"proxy_copies", round((result.proxy_bytes + result.message_bytes) / result.distinct_bytes)},
+      {"message_copies", round(result.message_bytes / result.distinct_bytes)},
+      {"download_ratio", round((result.proxy_bytes + result.peer_bytes) / result.needed_bytes)},
+      {"far_fraction", round(result.far_peer_bytes / std::max(result.peer_bytes, 1.0))},
+      {"mean_claims", divide(result.claim_count)},
+      {"mean_inventories", divide(result.inventory_count)},
+      {"mean_peer_requests", divide(result.peer_request_count)},
+      {"mean_incomplete_responses", divide(result.incomplete_response_count)},
+      {"max_worker_requests", result.max_worker_request_count},
+      {"max_proxy_requests", result.max_proxy_request_count}};
 }
 
 }  // namespace

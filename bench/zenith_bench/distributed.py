@@ -9,8 +9,9 @@ import socket
 import time
 from pathlib import Path
 
-from . import jobs, results, workers, workspace
+from . import jobs, lockstep, results, workers, workspace
 from .processes import BenchmarkError, ProcessGroup
+from .storm.coordination import measure_machine_cpu_since, read_machine_cpu_seconds
 from .workers import Outcome, Worker
 from .zenith import ZenithClient, parse_variant, publish_releases
 
@@ -45,6 +46,9 @@ def add_workers_arguments(parser: argparse.ArgumentParser) -> None:
                         help="seeds the arrival times and job variants; unique per machine")
     parser.add_argument("--linger", type=float, default=0, metavar="SECONDS",
                         help="stay mounted after the last job, to keep serving peers")
+    parser.add_argument("--fault", choices=["none", "kill-workers", "pause-workers"],
+                        default="none", help="for every fifth worker, whose job is not counted")
+    parser.add_argument("--fault-time", type=float, default=1.5, metavar="SECONDS")
     parser.add_argument("--observer", type=shlex.split, metavar="'COMMAND'",
                         help="runs with all mount points as arguments, from before the first mount "
                              "until it gets SIGTERM after --linger")
@@ -78,10 +82,13 @@ def run_workers(arguments: argparse.Namespace) -> None:
         if delay_s < 0:
             raise BenchmarkError(f"--start-time passed {-delay_s:.1f} s before the job was ready")
         received_before = get_received_bytes()
-        outcomes = workers.run_storm(storm_workers, job, arguments.window, delay_s)
+        cpu_before = read_machine_cpu_seconds()
+        outcomes = lockstep.run_storm(group, storm_workers, job, arguments.fault, arguments,
+                                      delay_s)
         arguments.output.write_text(json.dumps({
             "machine": socket.gethostname(), "job": job.name, "system": system.label,
             "lan_bytes": get_received_bytes() - received_before,
+            **measure_machine_cpu_since(cpu_before),
             "client_cpu_s": sum(group.get_cpu_seconds().values()),
             "client_memory_bytes": max(group.get_peak_memory_bytes().values(), default=0),
             "outcomes": [results.replace_infinity(dataclasses.asdict(outcome))
@@ -118,8 +125,8 @@ def run_merge(arguments: argparse.Namespace) -> None:
     record = results.create_record(
         arguments, machines[0]["system"], machines[0]["job"], arguments.state,
         {**workers.summarize_outcomes(outcomes),
-         "lan_bytes": sum(machine["lan_bytes"] for machine in machines),
-         "client_cpu_s": sum(machine["client_cpu_s"] for machine in machines),
+         **{name: sum(machine[name] for machine in machines)
+            for name in ("lan_bytes", "client_cpu_s", "machine_cpu_s", "steal_s")},
          "client_memory_bytes": max(machine["client_memory_bytes"] for machine in machines)})
     results.append_record(arguments.json, {**record, "command": "merge"})
     print(results.format_table([record]))

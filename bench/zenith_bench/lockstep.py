@@ -13,7 +13,7 @@ from collections.abc import Iterator
 
 from . import jobs, results, start, successor, workers, workspace
 from .deployment import Deployment, deploy_system
-from .processes import BenchmarkError, read_process_file, run_checked
+from .processes import BenchmarkError, ProcessGroup, read_process_file, run_checked
 from .racks import MAX_RACK_SIZE, Racks
 from .workers import Outcome, Worker
 from .zenith import Zenith, parse_variant
@@ -23,7 +23,8 @@ WORKERS_PER_FAULT = 5
 SIMULATION = workspace.BUILD_DIRECTORY / "release/zenith-storm-simulation"
 # The fields of a measurement, with their headings.
 COLUMNS = {"p50_s": "p50 s", "p99_s": "p99 s", "lone_ratio": "times lone worker",
-           "proxy_copies": "proxy copies", "far_fraction": "leaves rack", "wan_mb": "WAN MB",
+           "proxy_copies": "proxy copies", "proxy_loss": "retransmitted",
+           "far_fraction": "leaves rack", "wan_mb": "WAN MB",
            "proxy_connections": "proxy connections", "worker_connections": "worker connections",
            "client_cpu_s": "client CPU s", "steal_s": "steal s"}
 
@@ -53,24 +54,31 @@ def read_steal_seconds() -> float:
         return int(file.readline().split()[8]) / 100
 
 
-def run_storm(deployed: Deployment, storm_workers: list[Worker], job: jobs.Job, fault: str,
-              arguments: argparse.Namespace) -> list[Outcome]:
-    """Returns the outcomes of the workers that `fault` spares."""
+def count_tcp_segments(pid: int) -> dict[str, int]:
+    """Returns the TCP counters of the network namespace of `pid`."""
+    names, values = (line.split()[1:] for line in read_process_file(pid, "net/snmp").splitlines()
+                     if line.startswith("Tcp:"))
+    return dict(zip(names, map(int, values)))
+
+
+def run_storm(group: ProcessGroup, storm_workers: list[Worker], job: jobs.Job, fault: str,
+              arguments: argparse.Namespace, delay_s: float = 0) -> list[Outcome]:
+    """Returns the outcomes of the workers that `fault` spares. They arrive after `delay_s`."""
     victims = storm_workers[::WORKERS_PER_FAULT] if fault.endswith("workers") else []
     roles = ["proxy-0"] if fault.endswith("proxy") else [worker.role for worker in victims]
-    epoch = time.monotonic()
+    epoch = time.monotonic() + delay_s
     with concurrent.futures.ThreadPoolExecutor(len(storm_workers)) as executor:
         futures = {worker: executor.submit(
             worker.run_job, job, epoch,
             random.Random(f"arrival {worker.index}").uniform(0, arguments.window))
             for worker in storm_workers}
         if roles:
-            time.sleep(arguments.fault_time)
+            time.sleep(delay_s + arguments.fault_time)
         for role in roles:
-            deployed.site.group.send_signal(role, start.FAULT_SIGNALS[fault.partition("-")[0]])
+            group.send_signal(role, start.FAULT_SIGNALS[fault.partition("-")[0]])
         outcomes = [future.result() for worker, future in futures.items() if worker not in victims]
         for role in roles:
-            deployed.site.group.send_signal(role, signal.SIGKILL)
+            group.send_signal(role, signal.SIGKILL)
     return outcomes
 
 
@@ -95,23 +103,27 @@ def measure_storm(deployed: Deployment, job: jobs.Job, fault: str,
     sampler = threading.Thread(target=sample_connections)
     sampler.start()
     steal_s, wan_bytes = read_steal_seconds(), network.get_counters()["wan_bytes"]
-    outcomes = run_storm(deployed, storm_workers, job, fault, arguments)
+    outcomes = run_storm(deployed.site.group, storm_workers, job, fault, arguments)
     stop_event.set()
     sampler.join()
     proxy_bytes = network.workers.get_received_bytes("lan0")
     far_bytes = racks.count_uplink_bytes() - network.proxies.get_received_bytes("lan0")
     peer_bytes = racks.count_downloaded_bytes() - proxy_bytes
     counters = deployed.get_counters(storm_workers)
+    segments = count_tcp_segments(network.proxies.pid)
     return {**workers.summarize_outcomes(outcomes), **peaks, "proxy_bytes": proxy_bytes,
+            "proxy_loss": segments["RetransSegs"] / (segments["RetransSegs"] + segments["OutSegs"]),
             "far_fraction": max(far_bytes, 0) / max(peer_bytes, 1) if len(storm_workers) > 1 else 0,
             "wan_mb": (counters["wan_bytes"] - wan_bytes) / 1e6,
             "client_cpu_s": counters["client_cpu_s"], "proxy_cpu_s": counters["proxy_cpu_s"],
             "steal_s": read_steal_seconds() - steal_s}
 
 
-def simulate_storm(job_bytes: float, fault: str, arguments: argparse.Namespace) -> dict[str, float]:
+def simulate_storm(job_bytes: float, proxy_loss: float, fault: str,
+                   arguments: argparse.Namespace) -> dict[str, float]:
     options = {"job-mb": job_bytes / 1e6, "proxy-mbit": arguments.lan_mbit / arguments.proxies,
-               "fault": fault, **{name.replace("_", "-"): getattr(arguments, name) for name in (
+               "proxy-loss": proxy_loss, "fault": fault,
+               **{name.replace("_", "-"): getattr(arguments, name) for name in (
                    "workers", "window", "proxies", "worker_mbit", "rack_size", "oversubscription",
                    "lan_rtt_ms", "fault_time", "variants")}}
     return dict(json.loads(run_checked(
@@ -140,7 +152,8 @@ def measure_cases(paths: workspace.Workspace, systems: list[Zenith], job: jobs.J
                 lone = lone or row
                 row["proxy_copies"] = row["proxy_bytes"] / lone["proxy_bytes"]
             if arguments.simulate:
-                rows["simulation"] = simulate_storm(lone["proxy_bytes"], fault, case_arguments)
+                rows["simulation"] = simulate_storm(lone["proxy_bytes"], row["proxy_loss"], fault,
+                                                    case_arguments)
             for label, row in rows.items():
                 row["lone_ratio"] = row["p99_s"] / lone["p99_s"]
                 print(f"{case}, {label}: p99 {row['p99_s']:.2f} s", file=sys.stderr)

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "http/peer_protocol.h"
+#include "http/claim_protocol.h"
 
 namespace zenith {
 
@@ -13,17 +13,24 @@ namespace zenith {
 class AnnouncementLog {
  public:
   // Call both once per fetch, whatever its source. BeginFetch returns true if an announcement is
-  // due now. Further ones are due at intervals of kAnnouncementInterval.
+  // due now. Further ones are due at `interval`.
   bool BeginFetch(ObjectKey object, MonotonicTime now);
   void EndFetch(MonotonicTime now);
 
   // Returns nullopt, which ends the announcements, if fetches have ceased. The port is not set.
   std::optional<Announcement> TakeAnnouncement(MonotonicTime now);
 
+  // Announcements share the proxies' link with claims, and so are slowed with them.
+  void RecordAssignment(const Assignment& assignment) {
+    interval_ = std::max(kAnnouncementInterval, 2 * assignment.max_claim_delay);
+  }
+  std::chrono::milliseconds interval() const { return interval_; }
+
  private:
   void AccumulateWaitTime(MonotonicTime now);
 
   bool is_announcing_ = false;
+  std::chrono::milliseconds interval_ = kAnnouncementInterval;
   size_t fetch_count_ = 0;
   Duration wait_time_{0};
   MonotonicTime accumulation_time_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "fetch/peer_network.h"
+#include "fetch/peer_set.h"
 
 namespace zenith {
 
@@ -13,7 +14,18 @@ namespace zenith {
 class ClaimPolicy {
  public:
   // False if the worker may use the proxies freely.
-  bool NeedsGrants() const { return !is_direct_ && futile_wait_time_ < wait_timeout_; }
+  bool NeedsGrants(const PeerSet& peers, MonotonicTime now) const;
+  // True if the worker has sent no claim lately. A storm may have begun meanwhile, so it
+  // NeedsGrants until its next claim is answered. Demand that comes before that claim is exempt, so
+  // that a lone miss waits for nothing.
+  bool IsIdle(MonotonicTime now) const;
+  // True if the tracker has lately reduced the window of a worker that needs grants.
+  bool AreProxiesSaturated(MonotonicTime now) const {
+    return !is_direct_ && window_bytes_ < kMaxGrantWindowBytes && !IsIdle(now);
+  }
+  // The number of speculative requests that the worker may have at the proxies.
+  size_t GetRequestLimit() const;
+  uint64_t window_bytes() const { return window_bytes_; }
   // True if the tracker has seen other workers claim the same blocks.
   bool HasDuplicates(MonotonicTime now) const {
     return duplicate_time_ && now - *duplicate_time_ < fetch_tuning::kDeliveryLifetime;
@@ -35,6 +47,7 @@ class ClaimPolicy {
   // asked.
   void HandleAssignment(const Assignment* assignment, MonotonicTime now);
 
+  void RecordIntroductions(size_t peer_count);
   void RecordProxyResponse(uint64_t size, Duration response_time);
   void RecordPeerDelivery() { futile_wait_time_ = Duration(0); }
 
@@ -44,17 +57,22 @@ class ClaimPolicy {
     BlockRange block;
   };
 
+  Duration GetWaitTimeout() const;
   bool IsClaimDue(const ScheduledFetch& fetch, MonotonicTime now) const;
   void AddBlocks(const ScheduledFetchPointer& fetch, std::span<const BlockRange> blocks,
                  BlockState state, Claim& claim);
 
   bool is_direct_ = true;
+  bool has_assignment_ = false;
+  int64_t worker_count_ = 1;
+  uint64_t window_bytes_ = kMaxGrantWindowBytes;
   bool is_claim_pending_ = false;
   std::vector<PendingBlock> pending_blocks_;  // Those of the last claim.
   std::optional<MonotonicTime> claim_time_;
   std::optional<MonotonicTime> duplicate_time_;
   Duration claim_delay_{0};
-  Duration wait_timeout_ = fetch_tuning::kMinClaimWaitTimeout;
+  Duration retry_delay_{0};  // After the next claim that fails.
+  MonotonicTime retry_time_;
   // Of the proxies' responses since the last claim.
   double response_bytes_ = 0;
   double response_byte_seconds_ = 0;

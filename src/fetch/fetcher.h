@@ -124,6 +124,8 @@ class Fetcher {
   virtual MonotonicTime GetLastMissTime() const = 0;
   // True if this node's own link is so slow that a reader notices every block beside its own.
   virtual bool IsLinkSlow() const = 0;
+  // True while a storm saturates the site's proxies. Requests that can wait should not be sent.
+  virtual bool AreProxiesSaturated() const { return false; }
   virtual FetchStatistics GetStatistics() const = 0;
 
   // Blocking forms. Not for use in a callback.

@@ -129,6 +129,8 @@ void PeerClient::Advance() {
   const MonotonicTime now = GetMonotonicTime();
   if (const std::optional<MonotonicTime> time = scheduler_.Advance(now))
     periodic_timer_.RunAfter(*time - now);
+  if (scheduler_.AreProxiesSaturated(now))
+    saturation_end_time_ = now + fetch_tuning::kPeerReplacementTime;
 }
 
 void PeerClient::AddPeers(std::span<const Introduction> peers) {
@@ -149,7 +151,16 @@ void PeerClient::FailFetch(const ScheduledFetchPointer& scheduled_fetch) {
 }
 
 bool PeerClient::AreProxiesMissing(MonotonicTime now) const {
-  return now - proxies_.GetLastMissTime() < fetch_tuning::kDeliveryLifetime;
+  return now - miss_time_ < fetch_tuning::kDeliveryLifetime &&
+         missed_bytes_ >= fetch_tuning::kMinMissFraction * proxy_bytes_;
+}
+
+void PeerClient::RecordProxyDelivery(uint64_t size) {
+  constexpr double kDecay = 1 - 1 / fetch_tuning::kSamplesPerAverage;
+  const MonotonicTime miss_time = proxies_.GetLastMissTime();
+  const bool is_miss = std::exchange(miss_time_, miss_time) != miss_time;
+  proxy_bytes_ = kDecay * proxy_bytes_ + static_cast<double>(size);
+  missed_bytes_ = kDecay * missed_bytes_ + (is_miss ? static_cast<double>(size) : 0);
 }
 
 bool PeerClient::CheckResponse(const Peer& peer, const StatusOr<HttpClientResponse>& response) {
@@ -207,6 +218,10 @@ void PeerClient::RequestBlocks(const ScheduledFetchPointer& scheduled_fetch,
                    std::bind_front(&PeerClient::HandlePeerResponse, this, fetch, request)));
 }
 
+void PeerClient::WithdrawRequest(const ScheduledFetchPointer& fetch, const BlockRequestPointer&) {
+  if (const auto call = static_cast<Fetch&>(*fetch).proxy_call.lock()) call->Cancel();
+}
+
 void PeerClient::HandlePeerResponse(const FetchPointer& fetch, const BlockRequestPointer& request,
                                     StatusOr<HttpClientResponse> response) {
   const bool is_delivered = CheckResponse(*request->peer, response);
@@ -235,6 +250,8 @@ void PeerClient::HandleProxyResult(const FetchPointer& fetch, const BlockRequest
                                    const StatusOr<FetchedBytes>& result) {
   scheduler_.EndTransfer(*request, result.ok(), GetMonotonicTime());
   fetch->proxy_call.reset();
+  if (result.ok()) RecordProxyDelivery(request->ticket.size);
+  if (!result.ok() && request->is_withdrawn) return EndRequest(fetch, request, {}, {});
   // The blocks of a whole pack are not verified one by one, so they are not offered.
   const bool is_whole_pack = result.ok() && result->is_whole_object &&
                              request->blocks.front().hash != fetch->assembly.object().hash;

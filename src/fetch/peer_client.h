@@ -20,6 +20,9 @@ class PeerClient final : private PeerNetwork {
   std::shared_ptr<FetchCall> StartFetch(const ObjectRef& object, std::vector<BlockRange> blocks,
                                         FetchPolicy policy, Fetcher::BytesCallback callback);
 
+  // Thread-safe.
+  bool AreProxiesSaturated() const { return GetMonotonicTime() < saturation_end_time_.load(); }
+
   // Fails every fetch with kCancelled. Call it after `http` has stopped, from any thread.
   void CancelAll();
 
@@ -29,6 +32,8 @@ class PeerClient final : private PeerNetwork {
 
   void RequestBlocks(const ScheduledFetchPointer& fetch,
                      const BlockRequestPointer& request) override;
+  void WithdrawRequest(const ScheduledFetchPointer& fetch,
+                       const BlockRequestPointer& request) override;
   void RequestInventory(const PeerPointer& peer, bool is_long_poll) override;
   void SendClaim(Claim claim) override;
   void FailFetch(const ScheduledFetchPointer& fetch) override;
@@ -43,6 +48,7 @@ class PeerClient final : private PeerNetwork {
                           StatusOr<HttpClientResponse> response);
   void HandleProxyResult(const FetchPointer& fetch, const BlockRequestPointer& request,
                          const StatusOr<FetchedBytes>& result);
+  void RecordProxyDelivery(uint64_t size);
   // `bytes` is the verified concatenation of `blocks`.
   void EndRequest(const FetchPointer& fetch, const BlockRequestPointer& request,
                   std::span<const BlockRange> blocks, const SharedBytes& bytes);
@@ -54,6 +60,11 @@ class PeerClient final : private PeerNetwork {
   PeerScheduler scheduler_{this, std::random_device()()};
   LoopTimer event_timer_{*http_, [this] { Advance(); }};
   LoopTimer periodic_timer_{*http_, [this] { Advance(); }};
+  MonotonicTime miss_time_;
+  // Decaying sums of the proxies' responses: all, and those that have waited for the WAN.
+  double proxy_bytes_ = 0;
+  double missed_bytes_ = 0;
+  std::atomic<MonotonicTime> saturation_end_time_;
   std::atomic<size_t> fetch_count_ = 0;
   ResponseVerifier verifier_{*http_, 4};
 };

@@ -56,6 +56,7 @@ class PeerFetcher final : public Fetcher {
   SourceSelector& sources() override { return fallback_->sources(); }
   MonotonicTime GetLastMissTime() const override { return fallback_->GetLastMissTime(); }
   bool IsLinkSlow() const override { return fallback_->IsLinkSlow(); }
+  bool AreProxiesSaturated() const override { return client_.AreProxiesSaturated(); }
   FetchStatistics GetStatistics() const override { return fallback_->GetStatistics(); }
 
  private:

@@ -17,6 +17,8 @@ struct BlockRequest {
   bool is_delivered = false;  // The response had status 200.
   bool is_late = false;
   bool is_required = false;  // See kRequiredHeader.
+  bool lacks_grant = false;  // It went to the proxies while the worker needed no grants.
+  bool is_withdrawn = false;
 };
 using BlockRequestPointer = std::shared_ptr<BlockRequest>;
 
@@ -36,6 +38,7 @@ struct ScheduledFetch {
   std::optional<MonotonicTime> refusal_time;  // Of the oldest refusal in `asked_peers`.
   bool is_required = false;                   // See kRequiredHeader.
   std::optional<MonotonicTime> failure_time;  // When it fails. Set once the proxies have failed.
+  std::optional<MonotonicTime> listing_time;  // Since when only unavailable peers list its blocks.
 
   // These belong to ClaimPolicy.
   std::optional<MonotonicTime> wait_time;    // Since when it needs a grant.
@@ -54,6 +57,9 @@ class PeerNetwork {
   // EndTransfer, and after the verification EndRequest.
   virtual void RequestBlocks(const ScheduledFetchPointer& fetch,
                              const BlockRequestPointer& request) = 0;
+  // Cancels the request of `fetch` at the proxies, which still ends as above.
+  virtual void WithdrawRequest(const ScheduledFetchPointer& fetch,
+                               const BlockRequestPointer& request) = 0;
   // HandleInventory. It starts at `peer->inventory_index`.
   virtual void RequestInventory(const PeerPointer& peer, bool is_long_poll) = 0;
   // HandleAssignment.
@@ -62,7 +68,7 @@ class PeerNetwork {
   // `is_finished`.
   virtual void FailFetch(const ScheduledFetchPointer& fetch) = 0;
 
-  // True if the proxies have lately answered only after a fetch of their own.
+  // True if the proxies have lately sent many bytes only after a fetch of their own.
   virtual bool AreProxiesMissing(MonotonicTime now) const = 0;
 };
 

@@ -7,9 +7,9 @@ namespace {
 
 using namespace fetch_tuning;  // NOLINT(google-build-using-namespace)
 
-const BlockRequest* FindProxyRequest(const ScheduledFetch& fetch) {
+BlockRequestPointer FindProxyRequest(const ScheduledFetch& fetch) {
   const auto found = std::ranges::find(fetch.requests, nullptr, &BlockRequest::peer);
-  return found == fetch.requests.end() ? nullptr : found->get();
+  return found == fetch.requests.end() ? nullptr : *found;
 }
 
 bool IsRequestedFromProxies(const ScheduledFetch& fetch) {
@@ -21,6 +21,18 @@ int64_t CountMissingBytes(const ScheduledFetch& fetch) {
 }
 
 }  // namespace
+
+bool PeerScheduler::Pass::IsInClaimWindow(const ScheduledFetch& fetch) const {
+  return claim_window_bytes > 0 || (claimed_objects.size() < kMinClaimedObjects &&
+                                    std::ranges::count(claimed_objects, fetch.object) == 0);
+}
+
+void PeerScheduler::Pass::AddToClaimWindow(const ScheduledFetch& fetch) {
+  claim_window_bytes -= CountMissingBytes(fetch);
+  if (claimed_objects.size() < kMinClaimedObjects &&
+      std::ranges::count(claimed_objects, fetch.object) == 0)
+    claimed_objects.push_back(fetch.object);
+}
 
 void PeerScheduler::AddFetch(const ScheduledFetchPointer& fetch, MonotonicTime now) {
   fetch->missing_blocks = fetch->blocks;
@@ -40,9 +52,9 @@ std::optional<MonotonicTime> PeerScheduler::Advance(MonotonicTime now) {
       continue;
     }
     if (fetch->requests.empty() || IsLate(*fetch, now)) AssignFetch(fetch, pass);
-    if (!IsRequestedFromProxies(*fetch)) continue;
+    if (WithdrawExcessRequest(fetch, pass)) continue;
     fetching_fetches.push_back(fetch);
-    pass.claim_window_bytes -= CountMissingBytes(*fetch);
+    pass.AddToClaimWindow(*fetch);
   }
   is_overdue_ = std::ranges::any_of(pass.waiting_fetches, [&](const ScheduledFetchPointer& fetch) {
     return ClaimPolicy::IsOverdue(*fetch, now);
@@ -61,13 +73,16 @@ PeerScheduler::Pass PeerScheduler::BeginPass(MonotonicTime now) {
   // Queueing for the proxies' window is useful only if a peer may get the blocks meanwhile.
   const bool are_peers_useful =
       peer_delivery_time_ && now - *peer_delivery_time_ < kDeliveryLifetime;
-  const uint64_t claim_window_bytes =
-      are_proxies_missing ? kWanClaimWindowBytes
-                          : std::max(kMinClaimWindowBytes, policy_.proxy_load().GetWindowBytes());
+  uint64_t claim_window_bytes = are_proxies_missing ? kWanClaimWindowBytes : claims_.window_bytes();
+  if (claim_window_bytes == kMaxGrantWindowBytes)
+    claim_window_bytes = std::max(claim_window_bytes, policy_.proxy_load().GetWindowBytes());
+  const bool needs_grants = claims_.NeedsGrants(peer_set_, now);
   return {
       .now = now,
-      .needs_grants = claims_.NeedsGrants() && peer_set_.IsUsable(now),
+      .needs_grants = needs_grants,
       .has_proxy_window = are_peers_useful || (claims_.HasDuplicates(now) && !are_proxies_missing),
+      .withdraws_requests =
+          needs_grants && claims_.HasDuplicates(now) && claim_window_bytes < kMaxGrantWindowBytes,
       .has_near_peer = peer_set_.HasNearPeer(),
       .claim_window_bytes = static_cast<int64_t>(claim_window_bytes)};
 }
@@ -80,7 +95,7 @@ bool PeerScheduler::IsLate(const ScheduledFetch& fetch, MonotonicTime now) const
 
 // A fetch that no other source completes returns to the peers that have refused it.
 void PeerScheduler::HandleStall(ScheduledFetch& fetch, MonotonicTime now) {
-  const BlockRequest* request = FindProxyRequest(fetch);
+  const BlockRequestPointer request = FindProxyRequest(fetch);
   const bool are_proxies_stalled =
       fetch.failure_time || (request && now - request->ticket.start_time >= kRequiredDelay);
   if (are_proxies_stalled) peer_set_.RestoreUnusedPeers(now);
@@ -95,28 +110,39 @@ void PeerScheduler::HandleStall(ScheduledFetch& fetch, MonotonicTime now) {
   fetch.lacks_holder = false;
 }
 
+bool PeerScheduler::IsBelowRequestLimit(const ScheduledFetch& fetch, size_t claimed_count) {
+  return policy_.proxy_load().request_count() + claimed_count <
+         (fetch.is_demand ? 2 : 1) * claims_.GetRequestLimit();
+}
+
 bool PeerScheduler::MayPeerDeliver(const ScheduledFetch& fetch) const {
-  return !fetch.requests.empty() ||
-         std::ranges::any_of(peer_set_.peers(), [&](const PeerPointer& peer) {
-           return !peer->has_answered ||
-                  peer->inventory.CountHeldBytes(fetch.object, fetch.missing_blocks) > 0;
-         });
+  return !fetch.requests.empty() || IsListedByPeer(fetch) ||
+         !std::ranges::all_of(peer_set_.peers(), &Peer::has_answered);
+}
+
+bool PeerScheduler::IsListedByPeer(const ScheduledFetch& fetch) const {
+  return std::ranges::any_of(peer_set_.peers(), [&](const PeerPointer& peer) {
+    return peer->inventory.CountHeldBytes(fetch.object, fetch.missing_blocks) > 0;
+  });
 }
 
 void PeerScheduler::AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass) {
   const bool is_hedge = !fetch->requests.empty();
   const bool is_urgent = is_hedge || fetch->is_demand || fetch->failure_time ||
                          pass.now - fetch->start_time > kMaxPeerQueueTime;
-  if (!is_urgent && !policy_.peer_load().HasRoom()) return;
+  if (!is_urgent && fetch->granted_blocks.empty() && !policy_.peer_load().HasRoom()) return;
+  const bool has_peer_connection = policy_.peer_load().request_count() < kMaxPeerRequests;
+  if (!has_peer_connection && !is_hedge && !fetch->is_demand) return;
   if (is_hedge && !std::exchange(fetch->requests.back()->is_late, true)) {
     if (const PeerPointer& peer = fetch->requests.back()->peer; peer && peer->is_responsive)
       peer->Suspend();
   }
   // Peers may fail together, so the proxies are the third source at the latest.
-  const bool may_ask_peer = fetch->requests.size() < (pass.needs_grants || fetch->failure_time ||
-                                                              IsRequestedFromProxies(*fetch)
-                                                          ? kMaxRequestsPerFetch
-                                                          : 2);
+  const bool may_ask_peer =
+      has_peer_connection && fetch->requests.size() < (pass.needs_grants || fetch->failure_time ||
+                                                               IsRequestedFromProxies(*fetch)
+                                                           ? kMaxRequestsPerFetch
+                                                           : 2);
   const PeerPolicy::Choice choice =
       may_ask_peer ? ChooseSource(*fetch, is_urgent, pass) : PeerPolicy::Choice();
   pass.lacks_holder |= !choice.has_holder || (choice.peer == nullptr && pass.has_near_peer);
@@ -125,9 +151,11 @@ void PeerScheduler::AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass) 
   if (choice.source == PeerPolicy::Source::kQueue || IsRequestedFromProxies(*fetch) ||
       fetch->failure_time)
     return;
-  if (pass.needs_grants) return RequestWithGrant(fetch, pass);
+  if (pass.needs_grants && !(fetch->is_demand && claims_.IsIdle(pass.now)))
+    return RequestWithGrant(fetch, pass);
+  if (!IsBelowRequestLimit(*fetch, 0)) return;
   if (is_urgent || !pass.has_proxy_window || policy_.proxy_load().HasRoom())
-    RequestFromProxies(fetch, fetch->missing_blocks, pass.now);
+    RequestFromProxies(fetch, fetch->missing_blocks, pass);
 }
 
 PeerPolicy::Choice PeerScheduler::ChooseSource(ScheduledFetch& fetch, bool is_urgent,
@@ -147,14 +175,39 @@ PeerPolicy::Choice PeerScheduler::ChooseSource(ScheduledFetch& fetch, bool is_ur
   return choice;
 }
 
+// The first workers of a storm request their whole lookahead, before the proxies are known to be
+// saturated. All others would wait for those blocks, which arrive late and in no order.
+bool PeerScheduler::WithdrawExcessRequest(const ScheduledFetchPointer& fetch, const Pass& pass) {
+  const BlockRequestPointer request = FindProxyRequest(*fetch);
+  if (request == nullptr || request->is_withdrawn) return true;
+  if (!pass.withdraws_requests || !request->lacks_grant || fetch->is_demand ||
+      pass.IsInClaimWindow(*fetch))
+    return false;
+  request->is_withdrawn = true;
+  network_.WithdrawRequest(fetch, request);
+  return true;
+}
+
 // Only the oldest fetches are claimed. All workers then compete for the same few blocks, which
 // keeps the proxies' queue short. A demand fetch is claimed wherever it is.
+bool PeerScheduler::MayClaim(ScheduledFetch& fetch, const Pass& pass) {
+  if (!fetch.is_demand && !pass.IsInClaimWindow(fetch)) return false;
+  // Each shared block is granted once, which already bounds the site's requests.
+  if (!claims_.HasDuplicates(pass.now) && !fetch.wait_time &&
+      !IsBelowRequestLimit(fetch, pass.waiting_fetches.size()))
+    return false;
+  // A holder that is late or has refused gets some time, rather than saturated proxies a duplicate.
+  if (!claims_.AreProxiesSaturated(pass.now) || !IsListedByPeer(fetch)) return true;
+  if (!fetch.listing_time) fetch.listing_time = pass.now;
+  return pass.now - *fetch.listing_time >= kMaxPeerQueueTime;
+}
+
 void PeerScheduler::RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& pass) {
-  if (!fetch->is_demand && fetch->granted_blocks.empty() && pass.claim_window_bytes <= 0) return;
+  if (fetch->granted_blocks.empty() && !MayClaim(*fetch, pass)) return;
   const bool is_fetching = !fetch->is_demand && policy_.proxy_load().request_count() > 0;
   const std::vector<BlockRange> blocks = claims_.TakeGrantedBlocks(*fetch, is_fetching, pass.now);
-  if (!blocks.empty()) return RequestFromProxies(fetch, blocks, pass.now);
-  pass.claim_window_bytes -= CountMissingBytes(*fetch);
+  if (!blocks.empty()) return RequestFromProxies(fetch, blocks, pass);
+  pass.AddToClaimWindow(*fetch);
   pass.waiting_fetches.push_back(fetch);
 }
 
@@ -176,13 +229,16 @@ void PeerScheduler::RequestFromPeer(const ScheduledFetchPointer& fetch, const Pe
 }
 
 void PeerScheduler::RequestFromProxies(const ScheduledFetchPointer& fetch,
-                                       std::span<const BlockRange> blocks, MonotonicTime now) {
-  const auto request = std::make_shared<BlockRequest>(BlockRequest{nullptr, fetch->blocks});
+                                       std::span<const BlockRange> blocks, const Pass& pass) {
+  const auto request = std::make_shared<BlockRequest>(
+      BlockRequest{.blocks = fetch->blocks, .lacks_grant = !pass.needs_grants});
   std::erase_if(request->blocks, [&](const BlockRange& block) {
     return block.offset < blocks.front().offset || block.offset > blocks.back().offset;
   });
-  request->ticket = policy_.proxy_load().BeginRequest(GetCoveredRange(blocks).size, now);
+  request->ticket = policy_.proxy_load().BeginRequest(GetCoveredRange(blocks).size, pass.now);
   fetch->requests.push_back(request);
+  fetch->granted_blocks.clear();
+  fetch->wait_time.reset();
   network_.RequestBlocks(fetch, request);
 }
 
@@ -219,13 +275,14 @@ void PeerScheduler::EndRequest(ScheduledFetch& fetch, const BlockRequestPointer&
       claims_.RecordPeerDelivery();
       if (fetch.failure_time) fetch.failure_time = now + kLastPeerTimeout;
     }
-  } else if (blocks.empty()) {
+  } else if (blocks.empty() && !request->is_withdrawn) {
     fetch.failure_time = now + kLastPeerTimeout;
   }
   fetch.is_finished |= fetch.missing_blocks.empty();
 }
 
 void PeerScheduler::AddPeers(std::span<const Introduction> peers, MonotonicTime now) {
+  claims_.RecordIntroductions(peers.size());
   for (const Introduction& peer : peers) peer_set_.AddPeer(peer, is_overdue_, now);
 }
 

@@ -44,32 +44,43 @@ class PeerScheduler {
   // See ClaimPolicy::HandleAssignment.
   void HandleAssignment(const Assignment* assignment, MonotonicTime now);
 
+  bool AreProxiesSaturated(MonotonicTime now) const { return claims_.AreProxiesSaturated(now); }
   const std::vector<ScheduledFetchPointer>& fetches() const { return fetches_; }
 
  private:
   // The state of one call of Advance.
   struct Pass {
+    bool IsInClaimWindow(const ScheduledFetch& fetch) const;
+    void AddToClaimWindow(const ScheduledFetch& fetch);
+
     MonotonicTime now;
     bool needs_grants = false;
     bool has_proxy_window = false;
+    bool withdraws_requests = false;
     bool has_near_peer = false;
-    int64_t claim_window_bytes = 0;  // What is left of it.
+    int64_t claim_window_bytes = 0;          // What is left of it.
+    std::vector<ObjectKey> claimed_objects;  // The first kMinClaimedObjects.
     bool lacks_holder = false;
     std::vector<ScheduledFetchPointer> waiting_fetches;
   };
 
   Pass BeginPass(MonotonicTime now);
   void HandleStall(ScheduledFetch& fetch, MonotonicTime now);
+  bool IsBelowRequestLimit(const ScheduledFetch& fetch, size_t claimed_count);
+  bool MayClaim(ScheduledFetch& fetch, const Pass& pass);
+  bool IsListedByPeer(const ScheduledFetch& fetch) const;
   bool MayPeerDeliver(const ScheduledFetch& fetch) const;
   void AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass);
   bool IsLate(const ScheduledFetch& fetch, MonotonicTime now) const;
   PeerPolicy::Choice ChooseSource(ScheduledFetch& fetch, bool is_urgent, const Pass& pass);
+  // Returns true if `fetch` has no request at the proxies, or that one is withdrawn.
+  bool WithdrawExcessRequest(const ScheduledFetchPointer& fetch, const Pass& pass);
   void RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& pass);
   void RequestFromPeer(const ScheduledFetchPointer& fetch, const PeerPointer& peer,
                        MonotonicTime now);
   // Requests the run from the first of `blocks` to the last.
   void RequestFromProxies(const ScheduledFetchPointer& fetch, std::span<const BlockRange> blocks,
-                          MonotonicTime now);
+                          const Pass& pass);
   void RefreshInventories(const Pass& pass);
 
   PeerNetwork& network_;

@@ -10,10 +10,10 @@ using namespace fetch_tuning;  // NOLINT(google-build-using-namespace)
 constexpr ObjectKey kObject = 1;
 constexpr uint64_t kBlockBytes = 100'000;
 
-// One worker on a simulated clock. Its only peer lists all blocks, and its proxies never answer.
+// One worker on a simulated clock. It has at most one peer, and its proxies send no blocks.
 class PeerSchedulerTest : public testing::Test, private PeerNetwork {
  protected:
-  enum class PeerBehavior { kSends, kSendsOnlyRequiredBlocks, kSendsNothing };
+  enum class PeerBehavior { kSends, kSendsOnlyRequiredBlocks, kSendsNothing, kListsNothing };
 
   void IntroducePeer() {
     scheduler_.AddPeers({{{"peer"}}}, now_);
@@ -30,15 +30,20 @@ class PeerSchedulerTest : public testing::Test, private PeerNetwork {
   void RunFor(Duration duration) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (const auto& respond : std::exchange(responses_, {})) respond();
+      if (claim_ && assignment_) {
+        assignment_->grants.assign(std::exchange(claim_, {})->blocks.size(), true);
+        scheduler_.HandleAssignment(&*assignment_, now_);
+      }
       scheduler_.Advance(now_);
     }
   }
 
+  // While `assignment` is empty, claims wait for their answer.
+  void SetAssignment(std::optional<Assignment> assignment) { assignment_ = std::move(assignment); }
+
   void FailProxyRequests() {
-    for (const auto& [fetch, request] : std::exchange(proxy_requests_, {})) {
-      scheduler_.EndTransfer(*request, /*is_delivered=*/false, now_);
-      scheduler_.EndRequest(*fetch, request, {}, now_);
-    }
+    for (const auto& [fetch, request] : std::exchange(proxy_requests_, {}))
+      EndWithoutBlocks(*fetch, request);
   }
 
   PeerBehavior peer_behavior_ = PeerBehavior::kSends;
@@ -59,14 +64,27 @@ class PeerSchedulerTest : public testing::Test, private PeerNetwork {
     });
   }
 
+  void WithdrawRequest(const ScheduledFetchPointer& fetch,
+                       const BlockRequestPointer& request) override {
+    std::erase(proxy_requests_, std::pair(fetch, request));
+    responses_.emplace_back([=, this] { EndWithoutBlocks(*fetch, request); });
+  }
+
+  void EndWithoutBlocks(ScheduledFetch& fetch, const BlockRequestPointer& request) {
+    scheduler_.EndTransfer(*request, /*is_delivered=*/false, now_);
+    scheduler_.EndRequest(fetch, request, {}, now_);
+  }
+
   void RequestInventory(const PeerPointer& peer, bool) override {
     responses_.emplace_back([=, this] {
-      const PeerScheduler::InventoryResponse response{{1, {{kObject, {0, kGiB}}}}};
+      PeerScheduler::InventoryResponse response;
+      if (peer_behavior_ != PeerBehavior::kListsNothing)
+        response.update = {1, {{kObject, {0, kGiB}}}};
       scheduler_.HandleInventory(*peer, &response, now_);
     });
   }
 
-  void SendClaim(Claim) override {}
+  void SendClaim(Claim claim) override { claim_ = std::move(claim); }
 
   void FailFetch(const ScheduledFetchPointer& fetch) override {
     fetch->is_finished = true;
@@ -78,6 +96,8 @@ class PeerSchedulerTest : public testing::Test, private PeerNetwork {
   PeerScheduler scheduler_{this, /*seed=*/1};
   MonotonicTime now_{std::chrono::hours(1)};
   std::vector<std::function<void()>> responses_;
+  std::optional<Assignment> assignment_ = Assignment();
+  std::optional<Claim> claim_;  // Unanswered.
   uint64_t fetch_count_ = 0;
 };
 
@@ -133,6 +153,53 @@ TEST_F(PeerSchedulerTest, AnIdlePeerIsAskedAgainWhileTheProxiesStall) {
   EXPECT_FALSE(fetch->is_finished);
   RunFor(10ms);
   EXPECT_TRUE(fetch->missing_blocks.empty());
+}
+
+TEST_F(PeerSchedulerTest, OnlyTheFirstMissAfterAPausePrecedesTheAssignment) {
+  for (int round = 0; round < 2; ++round) {
+    SetAssignment(std::nullopt);
+    AddFetch();
+    RunFor(1ms);
+    AddFetch();
+    AddFetch(/*is_demand=*/false);
+    RunFor(kClaimTimeout);
+    EXPECT_EQ(proxy_requests_.size(), 1);
+    SetAssignment(Assignment());
+    RunFor(1ms);
+    EXPECT_EQ(proxy_requests_.size(), 3);
+    FailProxyRequests();
+    RunFor(2 * kDirectAssignmentLifetime);
+  }
+}
+
+TEST_F(PeerSchedulerTest, ASilentTrackerDelaysFetchesOnlyByTheWaitTimeout) {
+  SetAssignment(std::nullopt);
+  AddFetch(/*is_demand=*/false);
+  RunFor(kMinClaimWaitTimeout + 2ms);
+  EXPECT_EQ(proxy_requests_.size(), 1);
+}
+
+TEST_F(PeerSchedulerTest, TheWorkersOfASiteShareABoundedNumberOfProxyRequests) {
+  SetAssignment(Assignment{.worker_count = 5000});
+  for (int count = 0; count < 100; ++count) AddFetch(/*is_demand=*/false);
+  RunFor(2 * kMaxPeerQueueTime);
+  EXPECT_EQ(proxy_requests_.size(), kMinProxyRequestLimit);
+  for (int count = 0; count < 100; ++count) AddFetch();
+  RunFor(2 * kMaxPeerQueueTime);
+  EXPECT_EQ(proxy_requests_.size(), 2 * kMinProxyRequestLimit);
+}
+
+TEST_F(PeerSchedulerTest, SpeculationBeyondTheGrantWindowIsWithdrawnWhenAStormBegins) {
+  peer_behavior_ = PeerBehavior::kListsNothing;
+  IntroducePeer();
+  for (int count = 0; count < 100; ++count) AddFetch(/*is_demand=*/false);
+  RunFor(10ms);
+  EXPECT_EQ(proxy_requests_.size(), 100);
+  SetAssignment(
+      Assignment{.is_direct = false, .has_duplicates = true, .window_bytes = 3 * kBlockBytes});
+  RunFor(2 * kLastPeerTimeout);
+  EXPECT_EQ(proxy_requests_.size(), 3);
+  EXPECT_EQ(failure_count_, 0);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ void PeerSet::AddPeer(const Introduction& introduction, bool is_overdue, Monoton
       std::erase(peers_, FindReplaceablePeer(introduction.is_near, is_overdue, now)) == 0) {
     return;
   }
-  if (peers_.empty()) usable_end_time_ = now + kFirstInventoryTimeout;
+  if (peers_.empty()) unanswered_time_ = now;
   peers_.push_back(std::make_shared<Peer>(
       Peer{.address = introduction.address, .is_near = introduction.is_near, .use_time = now}));
 }

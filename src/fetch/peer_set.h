@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/recent_map.h"
 #include "fetch/peer_policy.h"
@@ -22,10 +23,12 @@ class PeerSet {
   // Adds the latest of those again. For use while the proxies stall, and so introduce nobody.
   void RestoreUnusedPeers(MonotonicTime now);
 
-  void RecordAnswer() { usable_end_time_ = MonotonicTime::max(); }
-  // True if a peer has answered since the set was last empty, or the first have only just been
-  // asked.
-  bool IsUsable(MonotonicTime now) const { return !peers_.empty() && now < usable_end_time_; }
+  void RecordAnswer() { unanswered_time_.reset(); }
+  // True if a peer has answered since the set was last empty, or the first were added within
+  // `timeout`.
+  bool IsUsable(Duration timeout, MonotonicTime now) const {
+    return !peers_.empty() && (!unanswered_time_ || now - *unanswered_time_ < timeout);
+  }
   bool HasNearPeer() const;
 
   const std::vector<PeerPointer>& peers() const { return peers_; }
@@ -36,7 +39,7 @@ class PeerSet {
 
   std::vector<PeerPointer> peers_;
   std::deque<Introduction> unused_peers_;  // At most kMaxPeers, the latest first.
-  MonotonicTime usable_end_time_;
+  std::optional<MonotonicTime> unanswered_time_;
   RecentMap<std::string, MonotonicTime> failure_times_{2048};
 };
 

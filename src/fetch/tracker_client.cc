@@ -54,29 +54,34 @@ void TrackerClient::Announce() {
   if (!announcement) return;
   announcement->port = port_;
   for (const int proxy : ListTrackers()) SendAnnouncement(proxy, EncodeAnnouncement(*announcement));
-  http_.Schedule(kAnnouncementInterval, [this] { Announce(); });
+  http_.Schedule(log_.interval(), [this] { Announce(); });
 }
 
 void TrackerClient::SendAnnouncement(int proxy, std::string body) {
   const MonotonicTime start_time = GetMonotonicTime();
-  if (!announcement_times_.emplace(proxy, start_time).second) return;
+  if (trackers_[proxy].announcement_time) return;
+  trackers_[proxy].announcement_time = start_time;
   http_.Start(MakeRequest(proxy, kPeersUrlPath, std::move(body)),
               [this, proxy](const StatusOr<HttpClientResponse>& response) {
-                announcement_times_.erase(proxy);
+                Tracker& tracker = trackers_[proxy];
+                tracker.announcement_time.reset();
                 if (!response.ok() || response->status != 200) return;
-                answer_time_ = GetMonotonicTime();
+                answer_time_ = tracker.answer_time = GetMonotonicTime();
+                tracker.is_silent = false;
                 HandleIntroductions(*response);
               });
   // A worker that gets all blocks from peers would otherwise learn of a paused proxy only with its
   // first grant, and each new grantee would stall the storm again.
-  http_.Schedule(kStallTime, [this, proxy, start_time] {
-    const auto found = announcement_times_.find(proxy);
-    if (found == announcement_times_.end() || found->second != start_time ||
+  const auto timeout = kStallTime + log_.interval() - kAnnouncementInterval;
+  http_.Schedule(timeout, [this, proxy, start_time, timeout] {
+    const Tracker& tracker = trackers_[proxy];
+    if (tracker.announcement_time != start_time ||
+        tracker.answer_time > start_time + kAnnouncementInterval ||
         answer_time_ < start_time + kAnnouncementInterval) {
       return;
     }
     sources_.ReportProxyFailure(
-        proxy, DeadlineExceededError("no answer to an announcement in {} ms", kStallTime.count()),
+        proxy, DeadlineExceededError("no answer to an announcement in {} ms", timeout.count()),
         GetMonotonicTime());
   });
 }
@@ -93,11 +98,12 @@ void TrackerClient::HandleIntroductions(const HttpClientResponse& response) {
 }
 
 void TrackerClient::SendClaim(Claim claim, AssignmentCallback callback) {
-  const std::vector<int> proxies = ListTrackers();
-  const auto proxy = std::ranges::find_if(proxies, [this](int candidate) {
-    return claim_retry_times_[candidate] <= GetMonotonicTime();
-  });
-  if (proxy == proxies.end()) {
+  const MonotonicTime now = GetMonotonicTime();
+  std::vector<int> proxies = ListTrackers();
+  std::erase_if(proxies, [&](int proxy) { return trackers_[proxy].claim_retry_time > now; });
+  // The last tracker is asked even if it is silent, which a saturated link can cause.
+  if (proxies.size() > 1 && trackers_[proxies.front()].is_silent) proxies.erase(proxies.begin());
+  if (proxies.empty()) {
     http_.Post([callback = std::move(callback)] {
       const Assignment assignment;
       callback(&assignment);
@@ -105,20 +111,33 @@ void TrackerClient::SendClaim(Claim claim, AssignmentCallback callback) {
     return;
   }
   claim.port = port_;
-  HttpClientRequest request = MakeRequest(*proxy, kClaimsUrlPath, EncodeClaim(claim));
-  request.total_timeout = fetch_tuning::kClaimTimeout;
-  http_.Start(std::move(request), [this, proxy = *proxy, is_last = proxy + 1 == proxies.end(),
-                                   block_count = claim.blocks.size(),
+  const int proxy = proxies.front();
+  const bool is_unproven =
+      proxies.size() > 1 && now - trackers_[proxy].answer_time > fetch_tuning::kPeerExpiryTime;
+  HttpClientRequest request = MakeRequest(proxy, kClaimsUrlPath, EncodeClaim(claim));
+  request.total_timeout =
+      is_unproven ? fetch_tuning::kFirstClaimTimeout
+                  : fetch_tuning::kClaimTimeout + log_.interval() - kAnnouncementInterval;
+  http_.Start(std::move(request), [this, proxy, start_time = now, block_count = claim.blocks.size(),
                                    callback = std::move(callback)](const auto& response) {
     const Status status = response.ok() ? response->ToStatus() : response.status();
     const StatusOr<Assignment> assignment =
         status.ok() ? DecodeAssignment(response->body, block_count) : status;
-    if (assignment.ok()) return callback(&*assignment);
+    Tracker& tracker = trackers_[proxy];
+    if (assignment.ok()) {
+      tracker.answer_time = GetMonotonicTime();
+      tracker.is_silent = false;
+      log_.RecordAssignment(*assignment);
+      return callback(&*assignment);
+    }
     LogDebug("claim at {}: {}", sources_.proxy_url(proxy), assignment.status());
-    // A proxy of version 0.4.0 answers with status 404. The last tracker is kept after a timeout,
-    // which a saturated link can cause.
-    if (!is_last || !absl::IsDeadlineExceeded(status))
-      claim_retry_times_[proxy] = GetMonotonicTime() + fetch_tuning::kTrackerFailureLifetime;
+    // Each tracker has leases of its own, so a lost packet must not send a worker to the other for
+    // long. A proxy of version 0.4.0 answers with status 404.
+    if (absl::IsDeadlineExceeded(status)) {
+      tracker.is_silent = tracker.answer_time < start_time;
+    } else {
+      tracker.claim_retry_time = GetMonotonicTime() + fetch_tuning::kTrackerFailureLifetime;
+    }
     callback(nullptr);
   });
 }

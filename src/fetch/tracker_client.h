@@ -12,7 +12,7 @@
 
 namespace zenith {
 
-// Announces at the first fetch, and then once per kAnnouncementInterval until fetches cease. No
+// Announces at the first fetch, and then at intervals until fetches cease. No
 // fetch waits for an announcement. For use on the thread of `http`, which must be stopped before
 // this object is destroyed.
 class TrackerClient {
@@ -33,6 +33,13 @@ class TrackerClient {
   void SendClaim(Claim claim, AssignmentCallback callback);
 
  private:
+  struct Tracker {
+    std::optional<MonotonicTime> announcement_time;  // Of the unanswered one.
+    MonotonicTime answer_time;                       // Of its latest answer to anything.
+    MonotonicTime claim_retry_time;
+    bool is_silent = false;  // It has answered nothing since a claim that timed out.
+  };
+
   // All workers rank them alike, so each tracker knows the whole site.
   std::vector<int> ListTrackers() const;
   HttpClientRequest MakeRequest(int proxy, std::string_view path, std::string body) const;
@@ -46,9 +53,8 @@ class TrackerClient {
   const std::string rack_label_;
   const PeerCallback on_peers_;
   AnnouncementLog log_;
-  absl::flat_hash_map<int, MonotonicTime> announcement_times_;  // By proxy, of unanswered ones.
-  MonotonicTime answer_time_;  // Of the latest answer to an announcement.
-  absl::flat_hash_map<int, MonotonicTime> claim_retry_times_;  // By proxy.
+  absl::flat_hash_map<int, Tracker> trackers_;  // By proxy.
+  MonotonicTime answer_time_;                   // Of the latest answer to an announcement.
 };
 
 }  // namespace zenith

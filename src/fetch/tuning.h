@@ -79,6 +79,8 @@ struct WindowLimits {
 };
 inline constexpr WindowLimits kSinglePeerWindow{16, 2 * kMiB, 8 * kMiB};
 inline constexpr WindowLimits kAllPeersWindow{64, 8 * kMiB, 32 * kMiB};
+// Bounds the requests to peers that ignore that window, such as demand and hedges.
+inline constexpr size_t kMaxPeerRequests = 96;
 inline constexpr WindowLimits kProxyWindow{48, 2 * kMiB, 16 * kMiB};
 // A window's excess over the round trips. It covers a busy source's scheduling delays.
 inline constexpr Duration kTargetQueueTime = 25ms;
@@ -134,26 +136,47 @@ inline constexpr int kMaxRecoveryDoublings = 5;
 
 // Claims. journal/block-claims.md has the measurements.
 
-// A worker claims at least this much of its oldest missing blocks, and more while the proxies are
-// waiting for the WAN.
-inline constexpr uint64_t kMinClaimWindowBytes = 4 * kMiB;
+// A worker claims the oldest missing blocks that fit Assignment::window_bytes, and at least one
+// fetch of each of this many packs, which are likely to be on different proxies.
+inline constexpr size_t kMinClaimedObjects = 3;
+// Replaces that window while the proxies wait for the WAN with this fraction of their bytes.
+inline constexpr double kMinMissFraction = 0.125;
 inline constexpr uint64_t kWanClaimWindowBytes = 64 * kMiB;
+// A worker that has sent no claim for this long does not know whether it needs grants. For one that
+// has needed them, that time is kPeerExpiryTime.
+inline constexpr Duration kDirectAssignmentLifetime = 2s;
+// Until its first assignment, a worker estimates the storm's size from its introductions.
+inline constexpr int64_t kWorkersPerIntroduction = 8;
+// The site's workers share this many speculative requests to the proxies equally, within the limits
+// below. A worker may have as many again for demand.
+inline constexpr uint64_t kMaxSiteProxyRequests = 4096;
+inline constexpr uint64_t kMinProxyRequestLimit = 4;
+inline constexpr uint64_t kMaxProxyRequestLimit = 2048;
 // Between the claims of a worker that needs no grants. They tell the tracker the proxies' speed.
 inline constexpr Duration kDirectClaimInterval = 50ms;
 // After a claim without a grant. It doubles up to Assignment::max_claim_delay.
 inline constexpr Duration kFirstClaimDelay = 2ms;
+// After the second claim in a row without an answer. It doubles up to kMaxClaimDelay.
+inline constexpr Duration kFirstClaimRetryDelay = 250ms;
 // A denied block is overdue after this time, and is then claimed again at this interval.
 inline constexpr Duration kOverdueTime = 200ms;
 // The longest that a fetch waits for a grant or a holder. Also the total of such waiting without a
 // delivery from any peer, after which a worker waits no more until the next delivery. It grows with
 // the storm, because a thousand workers that stop waiting together block the proxies for minutes.
 inline constexpr Duration kMinClaimWaitTimeout = 2s;
-inline constexpr Duration kMaxClaimWaitTimeout = 10s;
-inline constexpr int kClaimDelaysPerWaitTimeout = 2000;
+inline constexpr Duration kMaxClaimWaitTimeout = 30s;
+inline constexpr Duration kClaimWaitTimeoutPerWorker = 100ms;
 // A worker that has no responsive peer waits this long for the first that it is introduced to.
-inline constexpr Duration kFirstInventoryTimeout = 30ms;
-// After this time without an assignment, the next tracker is asked for kTrackerFailureLifetime.
+// For the same reason, it grows with the storm.
+inline constexpr Duration kMinFirstInventoryTimeout = 30ms;
+inline constexpr Duration kMaxFirstInventoryTimeout = 2s;
+inline constexpr Duration kFirstInventoryTimeoutPerWorker = 5ms;
+// If a tracker answers nothing in this time, the next is asked until it does. It grows with the
+// interval of the announcements, one of which it must include.
 inline constexpr std::chrono::milliseconds kClaimTimeout = 700ms;
+// The same for a tracker that has not answered within kPeerExpiryTime, as for a new mount.
+inline constexpr std::chrono::milliseconds kFirstClaimTimeout = 300ms;
+// A tracker that refuses a claim gets none for this long.
 inline constexpr Duration kTrackerFailureLifetime = 5s;
 
 }  // namespace zenith::fetch_tuning

@@ -50,6 +50,8 @@ std::string EncodeAssignment(const Assignment& assignment) {
   writer.WriteVarint(assignment.is_direct ? 1 : 0);
   writer.WriteVarint(assignment.has_duplicates ? 1 : 0);
   writer.WriteVarint(std::min(assignment.max_claim_delay, kMaxClaimDelay).count());
+  writer.WriteVarint(assignment.worker_count);
+  writer.WriteVarint(assignment.window_bytes);
   for (const bool is_granted : assignment.grants) writer.WriteVarint(is_granted ? 1 : 0);
   writer.WriteVarint(assignment.peers.size());
   for (const Introduction& peer : assignment.peers) {
@@ -65,6 +67,8 @@ StatusOr<Assignment> DecodeAssignment(std::string_view bytes, size_t block_count
   assignment.is_direct = reader.ReadVarint(1) == 1;
   assignment.has_duplicates = reader.ReadVarint(1) == 1;
   assignment.max_claim_delay = milliseconds(reader.ReadVarint(kMaxClaimDelay.count()));
+  assignment.worker_count = reader.ReadVarint(UINT32_MAX);
+  assignment.window_bytes = std::max(reader.ReadVarint(kMaxGrantWindowBytes), kMinGrantWindowBytes);
   while (assignment.grants.size() < block_count)
     assignment.grants.push_back(reader.ReadVarint(1) == 1);
   assignment.peers.resize(reader.ReadVarint(kMaxPeersPerResponse));

@@ -14,7 +14,9 @@ inline constexpr size_t kMaxClaimedBlocks = 4096;
 inline constexpr uint64_t kMaxAssignmentBytes = 8 << 10;
 // A worker repeats the claim of a block that it is fetching at this interval.
 inline constexpr std::chrono::milliseconds kLeaseRenewalInterval{150};
-inline constexpr std::chrono::milliseconds kMaxClaimDelay{500};
+inline constexpr std::chrono::milliseconds kMaxClaimDelay{2000};
+inline constexpr uint64_t kMinGrantWindowBytes = 256 << 10;
+inline constexpr uint64_t kMaxGrantWindowBytes = 4 << 20;
 
 // Names a block by its position. It does not suffice to fetch the block.
 using BlockKey = uint64_t;
@@ -46,6 +48,9 @@ struct Assignment {
   bool has_duplicates = false;  // Another worker has lately claimed one of the blocks.
   // How long a worker whose claims are denied should wait before it claims further blocks.
   std::chrono::milliseconds max_claim_delay{0};
+  uint64_t worker_count = 0;  // Those that have lately sent a claim.
+  // How much the worker should claim and fetch at once. At the maximum, it may exceed this.
+  uint64_t window_bytes = kMaxGrantWindowBytes;
   std::vector<bool> grants;  // For each claimed block.
   std::vector<Introduction> peers;
 };

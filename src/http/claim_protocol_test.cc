@@ -16,8 +16,13 @@ TEST(ClaimProtocolTest, DecodesTheGoldenClaim) {
 }
 
 TEST(ClaimProtocolTest, DecodesTheGoldenAssignmentOnlyForItsNumberOfBlocks) {
-  const Assignment assignment{
-      false, true, milliseconds(250), {true, false}, {{"192.0.2.1:80", true}, {"[::1]:81", false}}};
+  const Assignment assignment{false,
+                              true,
+                              milliseconds(250),
+                              5000,
+                              kMinGrantWindowBytes,
+                              {true, false},
+                              {{"192.0.2.1:80", true}, {"[::1]:81", false}}};
   const std::string bytes = LoadGoldenFile("peer-assignment-v1", EncodeAssignment(assignment));
   ASSERT_OK_AND_ASSIGN(const Assignment decoded, DecodeAssignment(bytes, 2));
   EXPECT_EQ(EncodeAssignment(decoded), EncodeAssignment(assignment));

@@ -4,14 +4,14 @@
 
 namespace zenith {
 
-using proxy_tuning::kLeaseMemoryTime;
-using proxy_tuning::kLeaseTime;
-using proxy_tuning::kMaxRenewedLeaseTime;
+using namespace proxy_tuning;  // NOLINT(google-build-using-namespace)
 
 BlockLeases::Decision BlockLeases::ClaimBlock(const ClaimedBlock& block, WorkerId worker,
-                                              MonotonicTime now, std::minstd_rand& random) {
+                                              Duration delay, MonotonicTime now,
+                                              std::minstd_rand& random) {
   Lease* lease = leases_.Find(block.key);
-  if (lease == nullptr || now - lease->renewal_time > kLeaseMemoryTime) {
+  if (lease == nullptr ||
+      now - lease->renewal_time > kLeaseMemoryTime + kDelaysPerLeaseMemory * delay) {
     leases_.InsertOrAssign(block.key, {now, now, worker, 1, {worker}});
     return {};
   }
@@ -29,7 +29,8 @@ BlockLeases::Decision BlockLeases::ClaimBlock(const ClaimedBlock& block, WorkerI
     ++lease->claim_count;
   }
   const bool is_expired =
-      now - lease->renewal_time > kLeaseTime || now - lease->grant_time > kMaxRenewedLeaseTime;
+      now - lease->renewal_time > kLeaseTime + delay ||
+      now - lease->grant_time > kMaxRenewedLeaseTime + kDelaysPerRenewedLease * delay;
   decision.is_granted =
       lease->grantee == worker || (is_expired && block.state != BlockState::kMissing);
   if (decision.is_granted) {

@@ -24,7 +24,9 @@ class BlockLeases {
     std::optional<WorkerId> other_claimant;
   };
 
-  Decision ClaimBlock(const ClaimedBlock& block, WorkerId worker, MonotonicTime now,
+  // `delay` is how long a block may take from its grant to the last worker, beyond an idle site's
+  // time.
+  Decision ClaimBlock(const ClaimedBlock& block, WorkerId worker, Duration delay, MonotonicTime now,
                       std::minstd_rand& random);
 
  private:

@@ -23,9 +23,10 @@ bool DirectAdmission::AdmitWorker(WorkerId id, std::optional<Duration> response_
   }
   direct_count_ -= worker.is_direct ? 1 : 0;
   // A few direct workers do not help a storm, but their duplicates delay its first copies.
-  const bool is_storm = now < congestion_end_time_ ||
+  // `site_load` includes the workers that send their claims to the other tracker.
+  const bool is_storm = (now < congestion_end_time_ && workers_.size() > initial_limit_) ||
                         site_load > kMaxLoadPerDirectWorker * static_cast<double>(limit_);
-  worker.is_direct = direct_count_ < limit_ && (!is_storm || workers_.size() <= initial_limit_);
+  worker.is_direct = direct_count_ < limit_ && !is_storm;
   direct_count_ += worker.is_direct ? 1 : 0;
   return worker.is_direct;
 }

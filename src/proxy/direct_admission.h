@@ -12,7 +12,8 @@ namespace zenith {
 // the tracker needs no knowledge of their capacity. No I/O; not thread-safe.
 class DirectAdmission {
  public:
-  // Admits nobody if `initial_limit` is zero, and everybody while at most that many are active.
+  // Admits nobody if `initial_limit` is zero, and everybody at a site with at most that many
+  // workers.
   explicit DirectAdmission(uint64_t initial_limit)
       : initial_limit_(initial_limit), limit_(initial_limit) {}
 

@@ -80,10 +80,17 @@ Assignment PeerTracker::AssignBlocks(const std::string& address, RackId rack, co
   UpdateLoad(Duration(0), now);
   Assignment assignment;
   assignment.is_direct = admission_.AdmitWorker(id, claim.response_time, load_, now);
+  window_.RecordClaim(claim.response_time, now);
+  assignment.worker_count = admission_.active_count();
+  assignment.window_bytes = window_.window_bytes();
+  const uint64_t claims_per_second =
+      kMaxClaimsPerSecond * assignment.window_bytes / kMaxGrantWindowBytes;
   assignment.max_claim_delay =
-      std::chrono::milliseconds(1000 * admission_.active_count() / kMaxClaimsPerSecond);
+      std::min(std::chrono::milliseconds(1000 * assignment.worker_count / claims_per_second),
+               kMaxClaimDelay);
+  const Duration delay = window_.response_time() + assignment.max_claim_delay;
   for (const ClaimedBlock& block : claim.blocks) {
-    const BlockLeases::Decision decision = leases_.ClaimBlock(block, id, now, random_);
+    const BlockLeases::Decision decision = leases_.ClaimBlock(block, id, delay, now, random_);
     const bool is_granted =
         assignment.is_direct || decision.is_granted || block.state == BlockState::kFetching;
     assignment.grants.push_back(is_granted);

@@ -5,6 +5,7 @@
 #include "base/mutex.h"
 #include "http/message.h"
 #include "proxy/direct_admission.h"
+#include "proxy/grant_window.h"
 #include "proxy/peer_directory.h"
 
 namespace zenith {
@@ -42,6 +43,7 @@ class PeerTracker {
   std::minstd_rand random_ ABSL_GUARDED_BY(mutex_);
   PeerDirectory directory_ ABSL_GUARDED_BY(mutex_){random_};
   BlockLeases leases_ ABSL_GUARDED_BY(mutex_);
+  GrantWindow window_ ABSL_GUARDED_BY(mutex_);
   DirectAdmission admission_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -111,6 +111,28 @@ TEST(PeerTrackerTest, GrantsABlockToOneWorkerAtATime) {
   EXPECT_TRUE(claim_block("d", BlockState::kMissing, 6000).grants[0]);
 }
 
+TEST(PeerTrackerTest, SlowProxiesGetLongerLeasesAndASmallerWindow) {
+  PeerTracker tracker(0, /*seed=*/1);
+  MonotonicTime now = kStartTime;
+  const auto report_response_time = [&](milliseconds response_time) {
+    Assignment assignment;
+    for (int round = 0; round < 30; ++round, now += milliseconds(100))
+      assignment =
+          tracker.AssignBlocks("a", 0, {1, response_time, 1, {{7, BlockState::kFetching}}}, now);
+    return assignment.window_bytes;
+  };
+  const auto take_over_lease = [&] {
+    return tracker.AssignBlocks("b", 0, {.blocks = {{7, BlockState::kOverdue}}}, now).grants ==
+           std::vector{true};
+  };
+  EXPECT_EQ(report_response_time(seconds(1)), kMinGrantWindowBytes);
+  EXPECT_FALSE(take_over_lease());
+  EXPECT_EQ(report_response_time(milliseconds(5)), kMaxGrantWindowBytes);
+  EXPECT_TRUE(take_over_lease());
+  EXPECT_EQ(report_response_time(seconds(1)), kMinGrantWindowBytes);
+  EXPECT_EQ(tracker.AssignBlocks("c", 0, {}, now + seconds(10)).window_bytes, kMaxGrantWindowBytes);
+}
+
 TEST(PeerTrackerTest, WorkersNeedNoGrantsWhileTheProxiesAnswerFast) {
   PeerTracker tracker(3, /*seed=*/1);
   MonotonicTime now = kStartTime;

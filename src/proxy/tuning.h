@@ -157,7 +157,16 @@ inline constexpr Duration kLeaseTime = 500ms;
 inline constexpr Duration kMaxRenewedLeaseTime = 1500ms;
 // A worker that finds no holder this long after the lease's last renewal need not wait for one.
 inline constexpr Duration kLeaseMemoryTime = 3s;
-// About one core of a proxy.
+// Those three times grow with the pause between claims and with the proxies' response time, which
+// counts up to this much. Otherwise slow responses would be fetched again, and slow each other
+// further.
+inline constexpr Duration kMaxReportedResponseTime = 2s;
+inline constexpr int kDelaysPerRenewedLease = 4;
+inline constexpr int kDelaysPerLeaseMemory = 16;
+inline constexpr Duration kResponseReportLifetime = 5s;
+// The grant window grows while responses are faster.
+inline constexpr Duration kTargetResponseTime = 100ms;
+// About one core of a proxy. It falls with the grant window, since claims share the proxies' link.
 inline constexpr size_t kMaxClaimsPerSecond = 20'000;
 // A worker counts as active for this long after a claim.
 inline constexpr Duration kClaimActivityTime = 1s;

@@ -4,6 +4,7 @@ namespace zenith::simulation {
 namespace {
 
 constexpr double kReadFraction = 0.8;
+constexpr uint64_t kRootCatalogBytes = 700;
 
 double HashToFraction(uint64_t value) { return static_cast<double>(MixBits(value) % 10'000) / 1e4; }
 
@@ -58,7 +59,8 @@ void SimulatedJob::AddRun(std::vector<ScheduledFetchPointer>& new_fetches) {
   const auto fetch = std::make_shared<ScheduledFetch>(ScheduledFetch{.object = next_pack_});
   for (; next_block_ < kBlocksPerPack && fetch->blocks.size() < block_count; ++next_block_)
     fetch->blocks.push_back({next_block_ * kBlockBytes, kBlockBytes});
-  lookahead_bytes_ += fetch->blocks.size() * kBlockBytes;
+  if (is_miss && next_pack_ == 0) fetch->blocks.front().size = kRootCatalogBytes;
+  lookahead_bytes_ += GetCoveredRange(fetch->blocks).size;
   runs_.push_back({fetch, !is_miss});
   if (!is_miss) new_fetches.push_back(fetch);
   if (next_block_ == kBlocksPerPack) SkipUnreadPacks();

@@ -9,6 +9,9 @@ namespace {
 constexpr double kWireBitsPerByte = 8.0 * 1538 / 1448;
 // The claims of a proxy's threads share one lock, which each holds for about this long.
 constexpr Duration kTrackerTime = std::chrono::microseconds(20);
+// A small message waits no longer than a link's queue is.
+constexpr Duration kMaxQueueTime = std::chrono::milliseconds(20);
+constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
 constexpr Duration kMaxHoldTime = std::chrono::seconds(3);
 constexpr Duration kMaxStormTime = std::chrono::seconds(120);
 
@@ -32,13 +35,12 @@ SimulatedSite::SimulatedSite(const StormOptions& options)
       is_block_needed_(CountPacks(options) * kBlocksPerPack),
       block_send_times_(is_block_needed_.size()),
       running_count_(options.worker_count) {
-  std::mt19937 random(options.seed);
   for (int index = 0; index < options.proxy_count; ++index)
-    proxies_.emplace_back(options_, random());
+    proxies_.emplace_back(options_, random_());
   for (int index = 0; index < options.worker_count; ++index) {
-    const double arrival_s = options.arrival_window_s * static_cast<double>(random()) / UINT32_MAX;
+    const double arrival_s = options.arrival_window_s * static_cast<double>(random_()) / UINT32_MAX;
     workers_.push_back(
-        std::make_unique<SimulatedWorker>(*this, index, now_ + ToDuration(arrival_s), random()));
+        std::make_unique<SimulatedWorker>(*this, index, now_ + ToDuration(arrival_s), random_()));
   }
 }
 
@@ -74,6 +76,21 @@ void SimulatedSite::Schedule(MonotonicTime time, std::function<void()> task) {
 void SimulatedSite::SendToTracker(SimulatedProxy& proxy, std::function<void()> task) {
   proxy.tracker_idle_time = std::max(proxy.tracker_idle_time, now_ + latency_) + kTrackerTime;
   Schedule(proxy.tracker_idle_time, std::move(task));
+}
+
+void SimulatedSite::SendFromProxy(SimulatedProxy& proxy, uint64_t size,
+                                  std::function<void()> task) {
+  result_.message_bytes += static_cast<double>(size);
+  const MonotonicTime time = std::min(proxy.link.Reserve(size, now_), now_ + kMaxQueueTime);
+  Schedule(time + latency_ + DrawLossDelay(proxy), std::move(task));
+}
+
+Duration SimulatedSite::DrawLossDelay(const SimulatedProxy& proxy) {
+  Duration delay{0};
+  while (proxy.response_count > 1 &&
+         static_cast<double>(random_()) < options_.proxy_loss_fraction * UINT32_MAX)
+    delay = 2 * delay + kRetransmissionTimeout;
+  return delay;
 }
 
 MonotonicTime SimulatedSite::SendBlocks(Link& source, int source_rack, SimulatedWorker& worker,

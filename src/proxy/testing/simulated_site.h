@@ -15,8 +15,7 @@ class SimulatedWorker;
 
 Duration ToDuration(double seconds);
 
-// One direction of a link, which sends whole responses in the order of their requests. Even a
-// cancelled one takes its time.
+// One direction of a link, which sends in the order of the reservations.
 struct Link {
   // Returns when the last of `size` bytes has passed.
   MonotonicTime Reserve(uint64_t size, MonotonicTime now);
@@ -32,10 +31,11 @@ struct SimulatedProxy {
   PeerTracker tracker;
   Link link;
   MonotonicTime tracker_idle_time;
+  int response_count = 0;  // In progress. They share the link block by block.
   bool has_failed = false;
 };
 
-// Only blocks occupy links. Other messages take half a round trip, and CPU time at a tracker.
+// Messages take half a round trip. They also occupy a proxy's link, and CPU time at a tracker.
 class SimulatedSite {
  public:
   explicit SimulatedSite(const StormOptions& options);
@@ -48,6 +48,10 @@ class SimulatedSite {
   void SendMessage(std::function<void()> task) { Schedule(now_ + latency_, std::move(task)); }
   // Likewise, once the tracker of `proxy` has had the time to handle it.
   void SendToTracker(SimulatedProxy& proxy, std::function<void()> task);
+  // Runs `task` when a message of `size` bytes from `proxy` has arrived.
+  void SendFromProxy(SimulatedProxy& proxy, uint64_t size, std::function<void()> task);
+  // Returns the time that retransmission timeouts add to a message that `proxy` sends now.
+  Duration DrawLossDelay(const SimulatedProxy& proxy);
   // Returns when `size` bytes from `source` arrive at `worker`. `source_rack` is -1 for a proxy.
   MonotonicTime SendBlocks(Link& source, int source_rack, SimulatedWorker& worker, uint64_t size);
   // For Design::kHeldRequests. Returns false, and records that they are sent, unless most of
@@ -78,6 +82,7 @@ class SimulatedSite {
 
   const StormOptions options_;
   const Duration latency_;
+  std::mt19937 random_{options_.seed};
   MonotonicTime now_{std::chrono::hours(1)};
   std::priority_queue<Event> events_;
   uint64_t event_count_ = 0;

@@ -6,6 +6,8 @@ namespace zenith::simulation {
 namespace {
 
 constexpr Duration kHoldInterval = std::chrono::milliseconds(300);
+// With the HTTP, TCP and IP headers. An assignment also has a byte for each block.
+constexpr uint64_t kTrackerResponseBytes = 400;
 
 }  // namespace
 
@@ -20,7 +22,11 @@ SimulatedWorker::SimulatedWorker(SimulatedSite& site, int index, MonotonicTime a
       upload_allowances_(CountPacks(site.options()) * kBlocksPerPack),
       uplink_{site.options().worker_mbit},
       downlink_(uplink_) {
-  ScheduleAdvance(arrival_time);
+  site.Schedule(arrival_time, [this] {
+    site_.SendFromProxy(site_.GetProxy(index_ % site_.options().proxy_count),
+                        static_cast<uint64_t>(site_.options().start_kb * 1000),
+                        [this] { Advance(); });
+  });
 }
 
 void SimulatedWorker::Fail() {
@@ -61,24 +67,27 @@ void SimulatedWorker::Announce() {
   for (int index = 0; index < std::min(site_.options().proxy_count, 2); ++index) {
     SimulatedProxy& proxy = site_.GetProxy(index);
     if (proxy.has_failed) {
-      site_.Schedule(site_.now() + kStallTime, [this] { knows_proxy_failure_ = true; });
+      site_.Schedule(site_.now() + kStallTime + announcements_.interval() - kAnnouncementInterval,
+                     [this] { knows_proxy_failure_ = true; });
       continue;
     }
     site_.SendToTracker(proxy, [this, &proxy, announcement] {
-      site_.SendMessage([this, peers = proxy.tracker.Announce(std::to_string(index_), GetRackId(),
-                                                              *announcement, site_.now())] {
-        scheduler_.AddPeers(peers, site_.now());
-        ReactToEvent();
-      });
+      site_.SendFromProxy(proxy, kTrackerResponseBytes,
+                          [this, peers = proxy.tracker.Announce(std::to_string(index_), GetRackId(),
+                                                                *announcement, site_.now())] {
+                            scheduler_.AddPeers(peers, site_.now());
+                            ReactToEvent();
+                          });
     });
   }
-  site_.Schedule(site_.now() + kAnnouncementInterval, [this] { Announce(); });
+  site_.Schedule(site_.now() + announcements_.interval(), [this] { Announce(); });
 }
 
 void SimulatedWorker::SendClaim(Claim claim) {
   const auto deliver = [this](const Assignment* assignment) {
     site_.ChangeProxyRequestCount(-1);
-    knows_tracker_failure_ |= assignment == nullptr;
+    (assignment == nullptr ? knows_tracker_failure_ : has_tracker_answered_) = true;
+    if (assignment != nullptr) announcements_.RecordAssignment(*assignment);
     scheduler_.HandleAssignment(assignment, site_.now());
     ReactToEvent();
   };
@@ -88,14 +97,19 @@ void SimulatedWorker::SendClaim(Claim claim) {
     return site_.SendMessage([deliver, assignment = Assignment()] { deliver(&assignment); });
   SimulatedProxy& proxy = site_.GetProxy(index);
   if (proxy.has_failed && site_.options().fault == Fault::kPauseProxy)
-    return site_.Schedule(site_.now() + fetch_tuning::kClaimTimeout, [=] { deliver(nullptr); });
+    return site_.Schedule(
+        site_.now() + (has_tracker_answered_ ? fetch_tuning::kClaimTimeout +
+                                                   announcements_.interval() - kAnnouncementInterval
+                                             : fetch_tuning::kFirstClaimTimeout),
+        [=] { deliver(nullptr); });
   if (proxy.has_failed) return site_.SendMessage([=] { deliver(nullptr); });
   ++site_.result().claim_count;
   site_.SendToTracker(proxy, [this, &proxy, deliver, claim = std::move(claim)] {
-    site_.SendMessage([deliver, assignment = proxy.tracker.AssignBlocks(
-                                    std::to_string(index_), GetRackId(), claim, site_.now())] {
-      deliver(&assignment);
-    });
+    site_.SendFromProxy(proxy, kTrackerResponseBytes + claim.blocks.size(),
+                        [deliver, assignment = proxy.tracker.AssignBlocks(
+                                      std::to_string(index_), GetRackId(), claim, site_.now())] {
+                          deliver(&assignment);
+                        });
   });
 }
 
@@ -154,9 +168,9 @@ void SimulatedWorker::RequestBlocks(const ScheduledFetchPointer& fetch,
     site_.result().incomplete_response_count += blocks.size() < request->blocks.size() ? 1 : 0;
     const auto deliver = [=, this] { EndRequest(fetch, request, /*is_delivered=*/true, blocks); };
     if (blocks.empty()) return site_.SendMessage(deliver);
-    site_.Schedule(
-        site_.SendBlocks(source.uplink_, source.rack(), *this, blocks.size() * kBlockBytes),
-        deliver);
+    uint64_t size = 0;
+    for (const BlockRange& block : blocks) size += block.size;
+    site_.Schedule(site_.SendBlocks(source.uplink_, source.rack(), *this, size), deliver);
   });
 }
 
@@ -180,8 +194,32 @@ void SimulatedWorker::RequestFromProxy(const ScheduledFetchPointer& fetch,
                               site_.now() - request->ticket.start_time)) {
     return site_.Schedule(site_.now() + kHoldInterval, retry);
   }
-  site_.Schedule(site_.SendBlocks(proxy.link, -1, *this, request->ticket.size),
+  ++proxy.response_count;
+  ReceiveFromProxy(proxy, fetch, request, 0);
+}
+
+void SimulatedWorker::ReceiveFromProxy(SimulatedProxy& proxy, const ScheduledFetchPointer& fetch,
+                                       const BlockRequestPointer& request, size_t block_index) {
+  if (request->is_transferred || proxy.has_failed) {
+    --proxy.response_count;
+    return RequestFromProxy(fetch, request);
+  }
+  const MonotonicTime time =
+      site_.SendBlocks(proxy.link, -1, *this, request->blocks[block_index].size);
+  if (block_index + 1 < request->blocks.size()) {
+    return site_.Schedule(proxy.link.idle_time, [=, this, &proxy] {
+      ReceiveFromProxy(proxy, fetch, request, block_index + 1);
+    });
+  }
+  // TCP repairs the loss of any earlier packet without a timeout.
+  site_.Schedule(time + site_.DrawLossDelay(proxy),
                  [=, this] { EndRequest(fetch, request, /*is_delivered=*/true, request->blocks); });
+  site_.Schedule(time, [&proxy] { --proxy.response_count; });
+}
+
+void SimulatedWorker::WithdrawRequest(const ScheduledFetchPointer& fetch,
+                                      const BlockRequestPointer& request) {
+  site_.SendMessage([=, this] { EndRequest(fetch, request, /*is_delivered=*/false, {}); });
 }
 
 void SimulatedWorker::EndRequest(const ScheduledFetchPointer& fetch,

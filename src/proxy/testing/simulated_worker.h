@@ -33,6 +33,8 @@ class SimulatedWorker final : private PeerNetwork {
   void RequestBlocks(const ScheduledFetchPointer& fetch,
                      const BlockRequestPointer& request) override;
   void RequestInventory(const PeerPointer& peer, bool is_long_poll) override;
+  void WithdrawRequest(const ScheduledFetchPointer& fetch,
+                       const BlockRequestPointer& request) override;
   void SendClaim(Claim claim) override;
   void FailFetch(const ScheduledFetchPointer&) override {}  // One proxy always remains.
   bool AreProxiesMissing(MonotonicTime) const override { return false; }
@@ -46,6 +48,8 @@ class SimulatedWorker final : private PeerNetwork {
   // Returns the time after which a request to `peer` fails, or nullopt if it is answered.
   std::optional<Duration> GetFailureDelay(const SimulatedWorker& peer) const;
   void RequestFromProxy(const ScheduledFetchPointer& fetch, const BlockRequestPointer& request);
+  void ReceiveFromProxy(SimulatedProxy& proxy, const ScheduledFetchPointer& fetch,
+                        const BlockRequestPointer& request, size_t block_index);
   void EndRequest(const ScheduledFetchPointer& fetch, const BlockRequestPointer& request,
                   bool is_delivered, std::span<const BlockRange> blocks);
 
@@ -73,6 +77,7 @@ class SimulatedWorker final : private PeerNetwork {
   bool has_failed_ = false;
   bool knows_proxy_failure_ = false;
   bool knows_tracker_failure_ = false;
+  bool has_tracker_answered_ = false;
 };
 
 }  // namespace zenith::simulation

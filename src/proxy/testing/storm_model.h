@@ -24,6 +24,10 @@ struct StormOptions {
   double arrival_window_s = 1;
 
   double proxy_mbit = 25'000;  // Of each proxy.
+  // While a proxy sends several responses, a message or response meets a retransmission timeout
+  // with this probability. It depends on the link's queue, so it must be measured.
+  double proxy_loss_fraction = 0;
+  double start_kb = 10;  // What each worker gets only from a proxy: the manifest and the traces.
   double worker_mbit = 10'000;
   double rack_oversubscription = 3;
   double round_trip_ms = 0.3;
@@ -45,7 +49,8 @@ struct StormOptions {
 struct StormResult {
   // Of the workers without a fault, in ascending order. Infinite for a job that has not ended.
   std::vector<double> start_times_s;
-  double proxy_bytes = 0;
+  double proxy_bytes = 0;     // Of blocks.
+  double message_bytes = 0;   // All else that the proxies have sent.
   double distinct_bytes = 0;  // That any worker has needed.
   double needed_bytes = 0;    // The sum over the workers.
   double peer_bytes = 0;

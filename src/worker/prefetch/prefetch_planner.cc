@@ -109,7 +109,10 @@ void PrefetchPlanner::MaintainJobs(bool is_final) {
     const bool has_ended = is_final || idle_time > kJobTimeout;
     const bool is_over_limit = recorder_bytes + own_bytes > GetShareBytes(kRecorderMemory);
     if (!is_over_limit) recorder_bytes += own_bytes;
-    if (has_ended || is_over_limit || idle_time > kReportDelay) {
+    // In a stalled storm all jobs are idle at once, and their reports would prolong the stall.
+    const bool is_report_due =
+        idle_time > kReportDelay && !context_.fetcher().AreProxiesSaturated();
+    if (has_ended || is_over_limit || is_report_due) {
       if (const auto report = planner->TakeReport(has_ended, is_over_limit && !has_ended))
         SendReport(*report);
     }
