@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import wait_until
 from harness.traces import list_trace_paths, wait_for_release
 from test_replay_counts import (  # noqa: F401
     BLOCK_BYTES,
@@ -66,10 +67,16 @@ def read_package(mount, contents, names):
 @contextlib.contextmanager
 def pause_preloading(mount):
     """Makes a job overtake every load."""
-    tasks = Path(f"/proc/{mount.get_status()['worker_pid']}/task")
-    child_ids = (tasks / tasks.parent.name / "children").read_text().split()
-    process_id, = (int(child_id) for child_id in child_ids
-                   if Path(f"/proc/{child_id}/comm").read_text() == "zenith-preload\n")
+    daemon_id = mount.get_status()["worker_pid"]
+
+    def find_preload_process():
+        for child_id in Path(f"/proc/{daemon_id}/task/{daemon_id}/children").read_text().split():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if Path(f"/proc/{child_id}/comm").read_text() == "zenith-preload\n":
+                    return int(child_id)
+        return None
+
+    process_id = wait_until(find_preload_process, "the preload process to set its name")
     os.kill(process_id, signal.SIGSTOP)
     try:
         yield
