@@ -11,6 +11,9 @@ namespace zenith {
 
 // One HTTP request of a transfer. Only RoutePolicy changes it.
 struct RouteAttempt {
+  MonotonicTime GetProgressTime(MonotonicTime now) const;
+  double GetBytesPerSecond(MonotonicTime now) const;
+
   Route route;
   std::shared_ptr<HttpCall> call;
   CacheBypass cache_bypass = CacheBypass::kNone;
