@@ -32,3 +32,36 @@ So a push includes the old guesses only from 60%.
 
 **A wrong guess** was that any second miss in a pack should fetch its rest. Nearly all misses of a traced job are the worker's own guesses of untraced
 files, in pairs. That rule added 15 to 17 MB to the 29 of the SciPy patch. Misses of readers and of guesses now have separate limits.
+
+## Results
+
+`bench/run successor --repack-predecessor --lan-rtt-ms 0.3`, single runs on a loaded machine, so only the bytes count. The first row is from
+[deltas.md](deltas.md). The runs of SciPy prefix and ROOT precede the separate limits for misses.
+
+| WAN MB | SciPy prefix | PyTorch rebuild | SciPy patch | ROOT patch |
+|---|---|---|---|---|
+| Whole packs: the push | 45 | 34 | 97 | 79 |
+| Site and worker hold the predecessor: push + job | 2 + 1.3 | 2 + 2.7 | 28 + 8.6 | 32 + 5.0 |
+| Target | 7.5 | 6 | **27, missed** | 52 |
+| Cold site; times the worker's LAN bytes | 83; 1.26 | 78; **1.63** | 98; 1.33 | 290; 1.10 |
+
+- The worker itself needs 28 MB of the SciPy patch, so that miss belongs to the deltas and the traces.
+- The LAN bytes include the worker's own guesses. Against the blocks that the job touches, the cold site's ratios are higher.
+- The excess at a cold site is probably the whole packs that the first reads and the heuristics request before the trace has arrived.
+- **The cost is misses.** A job on the SciPy patch had two misses of its reader and a dozen of its guesses, where the push of whole packs would have covered most. At
+  250 ms, single runs at a load average over 150 took 7.5 s after 1 s and 7.7 s after 15 s, against 9.7 and 4.7 s for 0.4.0, with 76 instead of 130 MB.
+  That shows no met target: it needs alternating runs of `bench/run slow-site --pair scipy-patch` on a quiet machine. The hit path was not timed either.
+
+## Scattered files
+
+The 72 MB that 300 scattered files moved on the LAN were not the heuristics': without traces the job moves 14 MB. About one file in ten is traced, and the first
+such hit started a replay, which spent its whole initial budget. A replay now starts only while the job's traced files in the release are at least as many as its
+untraced ones. Reads that preloading hides would bias that count, so it does not stop a replay. By estimate, a quarter of such jobs still start one with their first files.
+
+| `bench/run slow-site --scatter --delay 10`; single runs, loaded | SciPy patch | ROOT patch |
+|---|---|---|
+| Whole packs: seconds, LAN MB | 4.8, 71 | 7.3, 80 |
+| Partial packs | 4.8, 75 | 6.7, 78 |
+| Also the rule for starting | 2.8, 16 | 6.3, 19 |
+
+The targets of 15 MB and half the time are not met. What remains of the time is about 25 serial round trips for ROOT.

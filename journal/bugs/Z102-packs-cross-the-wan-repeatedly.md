@@ -42,4 +42,5 @@ A LAN round trip per miss.
 
 ## Tests
 
-`test_proxy_caches_a_republished_pack_while_a_replica_is_down`. `SiblingTest` covers forwarding.
+`test_proxy_caches_a_republished_pack_while_a_replica_is_down`. `SiblingTest` covers forwarding. Its
+`EachByteCrossesTheWanOnceAlthoughWorkersHedgeEveryRequest` stops the clock, so that the budget is exactly one fetch. The budget for comparing slow replicas has no test.
