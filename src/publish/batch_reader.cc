@@ -45,7 +45,7 @@ Status BatchReader::ReadBatch(Batch& batch) const {
   if (batch.hash_chain) batch.hash_chain->done.set_value();
   ZENITH_RETURN_IF_ERROR(status);
   ZENITH_RETURN_IF_ERROR(FindCopies(batch));
-  return FindBatchMatches(origin_, base_reader_, delta_finder_, batch);
+  return FindBatchMatches(base_reader_, delta_finder_, batch);
 }
 
 Status BatchReader::ReadItems(Batch& batch) const {

@@ -203,10 +203,10 @@ inline constexpr double kMaxUntracedMatchOverhead = 0.04;
 inline constexpr double kMinMatchedBlockUtilization = 0.75;
 // A batch with this many changed pieces is compared only if one piece of a sample is similar.
 inline constexpr size_t kMinSampledTargetCount = 24;
-inline constexpr size_t kSampleTargetCount = 3;
+inline constexpr size_t kSampleTargetCount = 4;
 // Each reader thread holds this much of the predecessors, and one more file's part.
 inline constexpr uint64_t kMaxBaseBufferBytes = 8 * kMiB;
-inline constexpr int kBaseDownloadThreadCount = 4;  // For each reader thread.
+inline constexpr int kBaseDownloadThreadCount = 12;  // For each reader thread.
 // A larger directory is not searched for another version of a name.
 inline constexpr uint64_t kMaxSiblingCount = 10'000;
 // A block of literals serves many files, and a reader of one of them fetches all of it.

@@ -1,7 +1,6 @@
 #include "publish/deltas/batch_matches.h"
 
 #include <algorithm>
-#include <set>
 
 namespace zenith {
 namespace {
@@ -22,21 +21,12 @@ void AppendNewPieces(BatchItem& item, std::vector<NewPiece>& new_pieces) {
   }
 }
 
-// Also leases the other packs.
-Status RemoveLostMatches(OriginClient& origin, std::span<Piece* const> pieces) {
-  std::set<ObjectRef> packs;
-  for (const Piece* piece : pieces) {
-    for (const FileExtent& match : piece->matches) packs.insert(match.extent.block->pack);
+std::vector<Extent> ListCopies(const Batch& batch) {
+  std::vector<Extent> copies;
+  for (const BatchItem& item : batch.items) {
+    for (const Piece& piece : item.pieces) std::ranges::copy(piece.copies, back_inserter(copies));
   }
-  if (packs.empty()) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(const auto lost_packs,
-                          origin.FindMissingObjects(std::vector(packs.begin(), packs.end())));
-  for (Piece* piece : pieces) {
-    std::erase_if(piece->matches, [&](const FileExtent& match) {
-      return std::ranges::binary_search(lost_packs, match.extent.block->pack);
-    });
-  }
-  return OkStatus();
+  return copies;
 }
 
 bool KeepsPublishedExtents(const TreeReader& reader, const NewPiece& next) {
@@ -51,12 +41,11 @@ bool KeepsPublishedExtents(const TreeReader& reader, const NewPiece& next) {
 
 }  // namespace
 
-Status FindBatchMatches(OriginClient& origin, const TreeReader& reader, DeltaFinder& finder,
-                        Batch& batch) {
+Status FindBatchMatches(const TreeReader& reader, DeltaFinder& finder, Batch& batch) {
   std::vector<NewPiece> new_pieces;
   std::vector<EntryPtr> bases;
   std::vector<DeltaTarget> targets;
-  std::vector<Piece*> equal_pieces;  // Their files equal their bases.
+  std::vector<Matches*> equal_matches;  // Of the files that equal their bases.
   for (BatchItem& item : batch.items) {
     const auto find_predecessor = std::exchange(item.find_predecessor, nullptr);
     const size_t first_index = new_pieces.size();
@@ -72,14 +61,15 @@ Status FindBatchMatches(OriginClient& origin, const TreeReader& reader, DeltaFin
       // Only the last segment of a file has its content hash.
       if (base->content_hash == entry.content_hash) {
         piece->matches = ListStoredExtents(reader, *base, offset, piece->bytes.size());
-        equal_pieces.push_back(piece);
+        equal_matches.push_back(&piece->matches);
       } else {
         targets.push_back({base, entry.size, offset, piece->bytes, &piece->matches});
       }
     }
   }
-  ZENITH_RETURN_IF_ERROR(RemoveLostMatches(origin, equal_pieces));
-  ZENITH_RETURN_IF_ERROR(finder.FindMatchesIfSimilar(targets));
+  if (!targets.empty() || !equal_matches.empty()) finder.AddLeasedCopies(ListCopies(batch));
+  ZENITH_RETURN_IF_ERROR(finder.RemoveLostExtents(equal_matches));
+  ZENITH_RETURN_IF_ERROR(finder.FindMatches(targets, Sampling::kSampleFirst));
   for (const NewPiece& next : new_pieces) {
     if (!IsMostlyMatched(next.piece->matches, next.piece->bytes.size())) next.piece->matches = {};
     next.piece->is_unchanged = KeepsPublishedExtents(reader, next);

@@ -63,20 +63,11 @@ Comparison PlanComparison(const TreeReader& reader, std::span<const DeltaTarget>
   return comparison;
 }
 
-// Also leases the packs, and removes the extents in those that the origin has lost.
+// Returns the concatenated bases of `comparisons`, and sets their positions.
 StatusOr<std::string> DownloadBases(OriginClient& origin, std::span<Comparison> comparisons) {
-  std::set<ObjectRef> packs;
-  for (const Comparison& comparison : comparisons) {
-    for (const FileExtent& next : comparison.base_extents) packs.insert(next.extent.block->pack);
-  }
-  ZENITH_ASSIGN_OR_RETURN(const auto lost_packs,
-                          origin.FindMissingObjects(std::vector(packs.begin(), packs.end())));
   std::vector<FileExtent> extents;
   uint64_t size = 0;
   for (Comparison& comparison : comparisons) {
-    std::erase_if(comparison.base_extents, [&](const FileExtent& next) {
-      return std::ranges::binary_search(lost_packs, next.extent.block->pack);
-    });
     comparison.buffer_offset = size;
     for (const auto& [file_offset, extent] : comparison.base_extents) {
       extents.push_back({size, extent});
@@ -111,10 +102,12 @@ uint64_t GetExpectedPosition(const Comparison& comparison, uint64_t offset) {
   return comparison.positions[count - 1] + base_offset - extents[count - 1].file_offset;
 }
 
-void RunComparison(const Comparison& comparison, std::string_view buffer) {
+// `targets` are some of those of `comparison`.
+void RunComparison(const Comparison& comparison, std::span<const DeltaTarget> targets,
+                   std::string_view buffer) {
   const std::vector<uint64_t>& positions = comparison.positions;
   MatchFinder finder(buffer.substr(comparison.buffer_offset, positions.back()));
-  for (const DeltaTarget& target : comparison.targets) {
+  for (const DeltaTarget& target : targets) {
     auto matches =
         finder.FindMatches(target.content, GetExpectedPosition(comparison, target.offset));
     KeepLongestMatches(kMinMatchCount + target.content.size() / kBytesPerMatch, matches);
@@ -136,25 +129,38 @@ void RunComparison(const Comparison& comparison, std::string_view buffer) {
   }
 }
 
-Status CompareTargets(OriginClient& origin, const TreeReader& reader,
-                      std::span<const DeltaTarget> targets) {
-  while (!targets.empty()) {
-    std::vector<Comparison> comparisons;
-    for (uint64_t base_bytes = 0; !targets.empty() && base_bytes < kMaxBaseBufferBytes;) {
-      size_t count = 1;
-      while (count < targets.size() && targets[count].base == targets.front().base &&
-             targets[count].file_size == targets.front().file_size &&
-             targets[count].offset > targets[count - 1].offset) {
-        ++count;
-      }
-      comparisons.push_back(PlanComparison(reader, targets.first(count)));
-      base_bytes += CountMatchedBytes(comparisons.back().base_extents);
-      targets = targets.subspan(count);
-    }
-    ZENITH_ASSIGN_OR_RETURN(const std::string buffer, DownloadBases(origin, comparisons));
-    for (const Comparison& comparison : comparisons) RunComparison(comparison, buffer);
+// Returns true also if there are too few targets for a sample to save time.
+bool IsSampleSimilar(std::span<const Comparison> comparisons, std::string_view buffer) {
+  std::vector<std::pair<const Comparison*, const DeltaTarget*>> targets;
+  for (const Comparison& comparison : comparisons) {
+    for (const DeltaTarget& target : comparison.targets) targets.emplace_back(&comparison, &target);
   }
-  return OkStatus();
+  if (targets.size() < kMinSampledTargetCount) return true;
+  for (size_t index = 0; index < kSampleTargetCount; ++index) {
+    const auto [comparison, target] =
+        targets[(2 * index + 1) * targets.size() / (2 * kSampleTargetCount)];
+    RunComparison(*comparison, {target, 1}, buffer);
+    if (IsMostlyMatched(*target->matches, target->content.size())) return true;
+  }
+  return false;
+}
+
+// Plans the first of `targets`, as many as one buffer holds, and removes those.
+std::vector<Comparison> PlanComparisons(const TreeReader& reader,
+                                        std::span<const DeltaTarget>& targets) {
+  std::vector<Comparison> comparisons;
+  for (uint64_t base_bytes = 0; !targets.empty() && base_bytes < kMaxBaseBufferBytes;) {
+    size_t count = 1;
+    while (count < targets.size() && targets[count].base == targets.front().base &&
+           targets[count].file_size == targets.front().file_size &&
+           targets[count].offset > targets[count - 1].offset) {
+      ++count;
+    }
+    comparisons.push_back(PlanComparison(reader, targets.first(count)));
+    base_bytes += CountMatchedBytes(comparisons.back().base_extents);
+    targets = targets.subspan(count);
+  }
+  return comparisons;
 }
 
 }  // namespace
@@ -183,8 +189,22 @@ bool DeltaFinder::IsEnabled() {
   return is_enabled_;
 }
 
-Status DeltaFinder::FindMatches(std::span<const DeltaTarget> targets) {
-  const Status status = CompareTargets(origin_, reader_, targets);
+Status DeltaFinder::CompareTargets(std::span<const DeltaTarget> targets, Sampling sampling) {
+  while (!targets.empty()) {
+    std::vector<Comparison> comparisons = PlanComparisons(reader_, targets);
+    std::vector<Matches*> bases(comparisons.size());
+    std::ranges::transform(comparisons, bases.begin(),
+                           [](Comparison& comparison) { return &comparison.base_extents; });
+    ZENITH_RETURN_IF_ERROR(RemoveLostExtents(bases));
+    ZENITH_ASSIGN_OR_RETURN(const std::string buffer, DownloadBases(origin_, comparisons));
+    if (sampling == Sampling::kSampleFirst && !IsSampleSimilar(comparisons, buffer)) continue;
+    for (const Comparison& next : comparisons) RunComparison(next, next.targets, buffer);
+  }
+  return OkStatus();
+}
+
+Status DeltaFinder::FindMatches(std::span<const DeltaTarget> targets, Sampling sampling) {
+  const Status status = CompareTargets(targets, sampling);
   if (status.ok() || absl::IsCancelled(status) || absl::IsUnavailable(status)) return status;
   if (!has_warned_.exchange(true)) {
     LogWarning("storing changed files whole, because their predecessors cannot be read: {}",
@@ -193,17 +213,33 @@ Status DeltaFinder::FindMatches(std::span<const DeltaTarget> targets) {
   return OkStatus();
 }
 
-Status DeltaFinder::FindMatchesIfSimilar(std::span<const DeltaTarget> targets) {
-  if (targets.size() < kMinSampledTargetCount) return FindMatches(targets);
-  std::vector<DeltaTarget> sample;
-  for (size_t index = 0; index < kSampleTargetCount; ++index) {
-    sample.push_back(targets[(2 * index + 1) * targets.size() / (2 * kSampleTargetCount)]);
+Status DeltaFinder::RemoveLostExtents(std::span<Matches* const> lists) {
+  std::set<ObjectRef> packs;
+  for (const Matches* list : lists) {
+    for (const FileExtent& next : *list) packs.insert(next.extent.block->pack);
   }
-  ZENITH_RETURN_IF_ERROR(FindMatches(sample));
-  const bool is_similar = std::ranges::any_of(sample, [](const DeltaTarget& target) {
-    return IsMostlyMatched(*target.matches, target.content.size());
+  MutexLock lock(mutex_);
+  std::erase_if(packs, [this](const ObjectRef& pack) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return leased_packs_.Contains(pack);
   });
-  return is_similar ? FindMatches(targets) : OkStatus();
+  if (packs.empty()) return OkStatus();
+  lock.unlock();
+  ZENITH_ASSIGN_OR_RETURN(const auto lost_packs,
+                          origin_.FindMissingObjects(std::vector(packs.begin(), packs.end())));
+  for (const ObjectRef& pack : lost_packs) packs.erase(pack);
+  for (Matches* list : lists) {
+    std::erase_if(*list, [&](const FileExtent& next) {
+      return std::ranges::binary_search(lost_packs, next.extent.block->pack);
+    });
+  }
+  lock.lock();
+  for (const ObjectRef& pack : packs) leased_packs_.InsertOrAssign(pack, true);
+  return OkStatus();
+}
+
+void DeltaFinder::AddLeasedCopies(std::span<const Extent> copies) {
+  const MutexLock lock(mutex_);
+  for (const Extent& copy : copies) leased_packs_.InsertOrAssign(copy.block->pack, true);
 }
 
 }  // namespace zenith

@@ -5,6 +5,8 @@
 #include <mutex>
 #include <span>
 
+#include "base/mutex.h"
+#include "base/recent_map.h"
 #include "publish/deltas/delta.h"
 #include "publish/origin_client.h"
 
@@ -28,6 +30,9 @@ inline bool CanBeDeltaBase(const Entry* entry) {
 Matches ListStoredExtents(const TreeReader& reader, const Entry& file, uint64_t offset,
                           uint64_t size);
 
+// With kSampleFirst, many targets are compared only if one of a sample is similar.
+enum class Sampling : uint8_t { kCompareAll, kSampleFirst };
+
 // Thread-safe. The arguments must outlive it.
 class DeltaFinder {
  public:
@@ -42,17 +47,24 @@ class DeltaFinder {
   // Sets the matches of `targets`, which then satisfy PreserveScanWindows. The targets of one file
   // must be adjacent, in ascending order, and within kSegmentBytes. If a predecessor cannot be
   // read, it logs one warning and finds fewer matches. Leases the packs of the matches.
-  Status FindMatches(std::span<const DeltaTarget> targets);
+  Status FindMatches(std::span<const DeltaTarget> targets, Sampling sampling);
 
-  // Like FindMatches, but compares a sample first, and no other target if none of it is similar.
-  Status FindMatchesIfSimilar(std::span<const DeltaTarget> targets);
+  // Removes from each of `lists` the extents in packs that the origin has lost, and leases the
+  // other packs. Sends no request if all of them are leased already.
+  Status RemoveLostExtents(std::span<Matches* const> lists);
+  // Records that the origin has named `copies`, and thus leased their packs.
+  void AddLeasedCopies(std::span<const Extent> copies);
 
  private:
+  Status CompareTargets(std::span<const DeltaTarget> targets, Sampling sampling);
+
   OriginClient& origin_;
   const TreeReader& reader_;
   std::once_flag origin_check_;
   bool is_enabled_;
   std::atomic<bool> has_warned_ = false;
+  Mutex mutex_;
+  RecentMap<ObjectRef, bool> leased_packs_ ABSL_GUARDED_BY(mutex_){4096};
 };
 
 }  // namespace zenith

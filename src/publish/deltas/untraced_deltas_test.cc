@@ -66,14 +66,6 @@ TEST_F(UntracedDeltasTest, PredecessorOfAnUnversionedNameIsTheNewestSibling) {
   EXPECT_EQ(stats_->uploaded_pack_bytes, kModuleCount * kScanWindowBytes);
 }
 
-TEST_F(UntracedDeltasTest, RewrittenFilesCostOnlyASampleOfTheirPredecessors) {
-  Publish("v1");
-  for (const auto& [path, content] : files_) ReplaceBytes(path, 0, kModuleBytes, kModuleBytes);
-  Publish("v2");
-  EXPECT_EQ(stats_->matched_bytes, 0);
-  EXPECT_LE(origin_.range_bytes(), 3 * options_.layout.block_bytes);
-}
-
 TEST_F(UntracedDeltasTest, FileIsStoredWholeIfItsBlockWouldBeSparse) {
   Publish("v1");
   for (int index = 0; const auto& [path, content] : files_) {

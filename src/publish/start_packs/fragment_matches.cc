@@ -83,7 +83,7 @@ Status RunTask(DeltaFinder& finder, const MatchTask& task) {
     targets.push_back(
         {SelectBase(*fragment), item.entry.size, fragment->offset, content, &fragment->matches});
   }
-  return finder.FindMatches(targets);
+  return finder.FindMatches(targets, Sampling::kCompareAll);
 }
 
 }  // namespace

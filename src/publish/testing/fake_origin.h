@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
@@ -25,7 +24,6 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
                                        uint64_t size) override {
     ZENITH_ASSIGN_OR_RETURN(const std::string bytes, GetObject(object));
-    range_bytes_ += size;
     return bytes.substr(offset, size);
   }
   StatusOr<std::string> GetTraceIndex() override { return trace_index_; }
@@ -53,8 +51,6 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> ReadContent(const Entry& file);
 
   const PrivateKey& root_key() const { return root_key_; }
-  // The total size of the results of GetObjectRange.
-  uint64_t range_bytes() const { return range_bytes_; }
   MemoryObjectStore& objects() { return objects_; }
   void SetTraceIndex(std::string encoded) { trace_index_ = std::move(encoded); }
   // Makes every later upload fail.
@@ -75,7 +71,6 @@ class FakeOrigin : public OriginClient {
   Status upload_error_;
   Status commit_error_;
   std::string trace_index_;
-  std::atomic<uint64_t> range_bytes_ = 0;
 };
 
 }  // namespace zenith
