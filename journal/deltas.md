@@ -37,13 +37,10 @@ would fetch both forms, and a worker would have to compress again to check a blo
 
 ## Design
 
-- **Only traced files.** They are what workers hold and sites push, their predecessor is already found for the traces, and the traces say what
-  a cold start pays. They are a tenth to a quarter of these releases, which keeps the publisher's download small. Other files stay whole, so
-  storage and replication gain less than they could.
+- **Traced files first, with their start packs.** The traces say what a cold start pays for them. [The others](#untraced-files) follow in the ordinary pipeline.
 - **Matches go through the predecessor's extents** to its blocks, so there are no chains.
 - **One policy for kept copies and matches.** The least used blocks are left first, until matches add 4% to the traces' blocks and 25% to their
   packs. A match in a block that is left becomes a literal. Dropping a fragment's whole delta instead would make its other blocks sparse in turn.
-- **The untraced chunks of traced files are deltas too,** in blocks that the release uses to 85%, since a rebuilt file's traces are predictions.
 - **Literals have their own blocks,** because the next release usually replaces the same bytes.
 
 ## Purge
@@ -67,9 +64,9 @@ no deltas to an origin without that scan.
 A model's review found that the list of sharing files was empty once the purged file had expired. It now also has the files whose extents hold
 one of its windows.
 
-## Results
+## Results for traced files alone
 
-`bench/run successor --repack-predecessor --lan-rtt-ms 0.3`, on the commit before and the commit with deltas alternately, three runs each. The four
+This was the first version. `bench/run successor --repack-predecessor --lan-rtt-ms 0.3`, on the commit before and the commit with deltas alternately, three runs each. The four
 pairs ran at once on an otherwise idle machine with 32 cores. Cells are medians, without and with deltas; ranges are in parentheses.
 
 | | SciPy prefix | PyTorch rebuild | SciPy patch | ROOT patch |
@@ -96,17 +93,90 @@ without deltas also needed 4 MB less than this one's, because it learned other t
 With eight programs' traces and the limit of 6%, single runs of three programs gave 1.05 and 1.02 for the two SciPy pairs, and three
 untraced programs 1.02 and 1.09. One program alone reached 1.17: the limit holds for the sum over the traces.
 
+## Untraced files
+
+With deltas only for traced files, a SciPy release at a new prefix still uploaded 80 MB, and a release whose traces read most of it had none.
+
+- **They stream.** Each reader thread downloads the base blocks of its batch of 4 MiB by range requests, and matches them in memory. Start packs use the
+  same code in tasks of that size, so their downloads now overlap the matching, and nothing goes to `$TMPDIR`.
+- **The predecessor is found by name** where no trace says it, and only for a file with new content. An unchanged directory loads no further catalog.
+- **The limit for cold bytes holds for each deduplication window** of 64 MiB: 4% of unused bytes, and no block that is used below 75%. A block that unchanged files
+  need anyway is free. The remaining matches count as uses in the [reuse policy](deduplication.md), or it would abandon the blocks that they share with unchanged files.
+- **Literals get their own packs, in blocks of 32 KiB,** since a reader of one file fetches the literals of all its neighbours.
+- **A sample of four pieces** decides whether a batch is matched at all.
+
+| Uploaded pack MB after a first release, dry runs | SciPy prefix | PyTorch rebuild | SciPy patch | ROOT patch |
+|---|---|---|---|---|
+| No deltas | 96 | 93 | 162 | 183 |
+| Traced files | 80 | 88 | 144 | 83 |
+| All files | 35 | 40 | 88 | 45 |
+| All files, `--no-start-packs` | 3.6 | 6.8 | 71 | 48 |
+
+If the predecessor has start packs, the first two upload 6.1 and 8.2 MB, and a worker that holds it fetches 3.8 and 3.4, as before.
+
+`experiments/generated_deltas.py` writes a new prefix into 40% of the files of each generated release, and edits 2% of the others. Its job reads four fifths of them, so
+no release has start packs.
+
+| Without and with deltas | Uploaded MB per release | LAN MB with the predecessor | Cold LAN MB, last release |
+|---|---|---|---|
+| 8,000 files, 12 releases | 14.3, 1.9 | 13.3, 2.3 | 38.5, 36.3 |
+
+The first version downloaded the sample by itself, and asked before each download whether its packs were lost. At 100 ms to the origin and without a rate limit, dry runs of
+the two SciPy pairs then took 1.7 and 2.05 times as long as without deltas. With one download, and no question about packs that an earlier answer had leased, they take 1.2 and
+1.55 times (single runs on a loaded machine). The price is that rewritten files cost the download of their predecessors.
+
+## The successor of a first release
+
+A first release has no traces, so its successor was laid out anew, and a worker that held it fetched 33 to 51 MB. We had blamed its mixed blocks. The
+numbers blame its packs. For SciPy at a new prefix, in stored MB:
+
+| Rewritten, least used first | 0 | 1.3 | 2.4 | 4.0 | 5.9 | 21 | 44 |
+|---|---|---|---|---|---|---|---|
+| Unread bytes in the job's blocks, which hold 65 | 16 | 8.2 | 6.2 | 4.2 | 2.6 | | |
+| Unread bytes in its packs | 130 | | | | 67 | 31 | 5.8 |
+
+| Option | Verdict |
+|---|---|
+| Keep the packs, and improve them over many releases | A cold worker behind Squid would fetch 195 MB instead of about 70. |
+| The origin repacks a first release once it has traces | Rejected on paper. The workers that taught it hold the old blocks, and revisions would appear that nobody published. |
+| **Copy the kept blocks to start packs unchanged** | Chosen. A worker's cache is keyed by the hash of a block, not by its pack. |
+| Copy whenever a pack is left | Over 30 releases in `fragment_matches_test.cc`, workers fetched 25% less, but uploads grew by 31%, because the copies keep their unread bytes. So it copies only if the packs are 1.5 times a new layout. |
+
+| Limit on unread bytes in kept blocks; LAN MB with the predecessor, and cold; single runs | SciPy prefix | PyTorch rebuild |
+|---|---|---|
+| Everything rewritten, without deltas | 49, 68.6 | 40, 49.5 |
+| 4% for matches only | 5.1, 78.6 | 8.4, 54.5 |
+| 9% for matches only | 3.7, 80.6 | 5.5, 56.7 |
+| 4% for all | 8.0, 72.2 | 9.4, 52.4 |
+
+We chose 7% for all, the most that stays near 1.1 times the first row. The copies also keep zstd level 3 instead of 7.
+
+A copied block may hold the bytes of a file that is purged later, in a pack that none of its extents names. The scan finds those. For `--quick`, the purge now
+also applies the purged ranges of a block to every used block with its hash.
+
+## Results
+
+`bench/run successor --lan-rtt-ms 0.3`, on one commit without and with deltas alternately, three runs each. The five cases ran at once on an otherwise idle
+machine with 32 cores. Cells are medians. The predecessor is a first release, except in the last column.
+
+| | SciPy prefix | PyTorch rebuild | SciPy patch | ROOT patch | SciPy patch, repacked |
+|---|---|---|---|---|---|
+| LAN MB with the predecessor; target 5, 4, 18, 35, 18 | 22, **7** | 16, **7** | 49, **28** | 115, **31** | 50, **28** |
+| LAN MB, cold | 75, 76 | 53, 54 | 74, 79 | 259, 277 | 72, 74 |
+| Seconds, cold | 3.6, 3.8 | 2.4, 2.5 | 3.6, 3.7 | 5.9, 5.8 | 3.2, 3.3 |
+| Worst cold seconds | 3.8, 4.0 | 2.5, 2.6 | 3.6, 4.0 | 6.1, 5.9 | 3.4, 3.3 |
+| Pushed WAN MB, with a proxy that fetches whole packs | 86, 36 | 75, 44 | 125, 74 | 182, 55 | 120, 54 |
+| Publish seconds | 1.4, 1.4 | 2.0, 2.2 | 1.4, 1.8 | 2.3, 2.8 | 1.3, 1.8 |
+
+The runs without deltas also copy blocks, so the first two cold figures are about 1.1 times those of a rewritten layout.
+
 ## Misses
 
-- **SciPy patch, 30 MB against 18.** Of 132 MB of changed traced content, 65 have no match of 256 bytes: recompiled extension modules and the
+- **After a first release, 7 MB against 5 and 4.** Catalogs, traces and literals take 3.5 MB, and the rest is the content of the sparsest blocks. The second table above shows
+  that the targets would cost a cold worker over 1.15 times.
+- **SciPy patch, 28 MB against 18.** Of 132 MB of changed traced content, 62 have no match of 256 bytes: recompiled extension modules and the
   interpreter. Traces of rebuilt files name whole chunks. With exact pages the prototype needs 8.7 MB, so precise traces are the next step.
-- **The successor of a first release.** The targets' starting figures come from this case. The predecessor's blocks mix traced and other files, and keeping
-  them would cost a cold worker 84 MB instead of 66 for SciPy. We chose the cold worker: the successor is laid out anew, once. Spreading that over
-  many releases would meet the targets at once, but was not built.
-- **Publish time, 1.7 times for SciPy patch** in the median, and 0.85 times in its quietest run. CPU time is equal, so we suspect the serial
-  stages: download, matching, compression. A slow link to the origin was not measured.
-- **The push.** A worker needs under 4 MB of the first two pairs, but the proxy fetches 34 to 45. The likely cause is whole ordinary packs, which hold
-  the changed files that are not traced. Deltas for those files would shrink them, and storage too.
+- **The push after a first release.** A site fetches the copied blocks again, because a proxy caches by pack.
 
 ## Wrong guesses
 

@@ -56,3 +56,12 @@ large differences mean anything. Runs alternated; 19ae344 is also linked differe
 
 The parallel walk alone takes 0.23 to 0.31 s. The rest was not isolated; it includes one `flistxattr` per file. For SciPy
 (827 MiB) the difference was within the noise: 1.2 to 3.4 s with both.
+
+## The memory of the search for symlinks
+
+The search held the subdirectories of a whole level, and with each the decoded entries inlined below it. It now searches an inlined directory as soon as its
+catalog is loaded, and holds only the directories that have catalogs of their own. The budget of names is unchanged. Beside two million generated files, `rm` of one file
+took 162 MB instead of 757, and downloads 87 MB as before. A count of symlinks in each shard would also save the download, but needs a new catalog version.
+
+`cp` over an existing tree still costs the difference of the two trees. It must give a new mtime to each directory whose names change, at any depth, and no
+summary in a shard tells where old and new mtimes are equal.

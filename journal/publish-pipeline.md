@@ -77,3 +77,16 @@ checks those packs first.
 The origin names only the four newest copies of a piece. A chunk of a large file counted as unchanged only if its old extent was
 among them, so publishing the unchanged corpus again uploaded 700 KB of catalogs. Small tests never had five copies. A chunk now
 also counts if any named copy lies in a block with the same hash.
+
+## Resuming an interrupted import
+
+A repeated publish skips the packs that the origin has. But 100 files added at the start of the source moved every later boundary, so it uploaded everything again.
+
+| Option | Verdict |
+|---|---|
+| The origin offers the verified content of uncommitted packs | Rejected. A publisher who interrupts a publish to remove a secret would then commit a pack that still holds it. |
+| Durable sessions, resumed by the publish id | The same risk, and new state at the origin. |
+| **All packs end before each piece whose hash selects it, every 128 MiB on average** | Chosen. From the next such piece on, the packs are the same again. A pack is reused only if the publish would have written all of it. |
+
+An import of 60,000 files (306 MB stored) was killed at 80%, and repeated with 100 more files. It uploaded 132 MB instead of 306, of which 60 had never been sent. The
+excess does not grow with the import. It has 216 objects instead of 212. The repetition still reads and compresses everything, so it takes the full CPU time.
