@@ -16,7 +16,7 @@ An entry describes the code and the figures of its time, and names at its top an
 | Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [checkpoints](checkpoints.md), [an exact bound on waste](proven-use.md), [the CPU time of a cold start](cold-start-cpu.md), [proof by inotify](watched-reads.md), [whole subtrees](bulk-subtrees.md), [where a large job waits](dense-jobs.md), [FUSE, EROFS or composefs](kernel-interfaces.md) |
 | Traces | [Learning and pushing](trace-learning.md), [which traces are kept](trace-selection.md), [mapping to a rebuilt release](trace-inheritance.md), [index pages and package trees](index-pages.md), [per directory](directory-traces.md), [live traces](live-traces.md), [exact sampling](exact-sampling.md) |
 | The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
-| Deployment | [Job pinning](job-pinning.md), [the shared cache](shared-cache.md), [proxy discovery](proxy-discovery.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md), [pilots](pilot-jobs.md), [exports](exports.md), [64-bit Arm](arm-packages.md) |
+| Deployment | [Job pinning](job-pinning.md), [the shared cache](shared-cache.md), [Kubernetes](csi-plugin.md), [proxy discovery](proxy-discovery.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md), [pilots](pilot-jobs.md), [exports](exports.md), [64-bit Arm](arm-packages.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md), [40 machines](separate-machines.md) |
 | Targets | [Which speed targets are met and missed](targets.md) |
 | Structure | [One mechanism per job](one-mechanism.md) |

@@ -23,5 +23,5 @@ suites run under qemu-system. Debian 12 has no kernel with 64 KiB pages, so the 
 
 ## Results
 
-Under qemu-user, 771 unit tests passed. `tests/aarch64_system.sh` passed. Of the unit tests in the virtual machine, 73 passed and none failed
-before that run was cut off after 270 s; the rest have not been run. No real Arm machine was used.
+`scripts/test-aarch64` passed whole at f5b528cb: 816 unit tests under qemu-user, 97 in the virtual machine, and `tests/aarch64_system.sh`. No real Arm
+machine was used.
