@@ -39,6 +39,9 @@ store by the reader of `zenith cat`. None of the rejected options below was buil
   | **zstd 3**, with `--compression zstd` | 1.3 | 87.0 |
   | zstd 1 | 0.8 | 92.0 |
 
+The whole export of 1.5 GB as an image now takes 20 to 22 CPU s with gzip and 14 with zstd, in two runs each. Those took 27 to 47 s and 11 to 30 s at a
+load average of 170 on 32 cores, so they do not show whether an idle machine reaches the link's rate.
+
 A read outside the export does not make the mount unhealthy, because any user could then drain a node.
 
 ## Measurements
@@ -52,7 +55,7 @@ limit or a parallel file system.
 | The same again | 0.02 | 0.10 to 0.14 |
 | Export a tree | 0.09 to 0.10 | 2.1 to 6.2 |
 | The same with `--link-dest` | 0.05 to 0.07 | 0.4 to 0.5 |
-| Export an image, with the default gzip of `mksquashfs` | 0.12 to 0.16 | 51 to 66 |
+| Export an image, with gzip at level 9 | 0.12 to 0.16 | 51 to 66 |
 | Read all files with `zenith exec` on the store | 0.13 to 0.19 | 4.0 to 4.7 |
 | The same on a mount of the origin | 0.13 to 0.16 | 4.8 to 8.0 |
 | The same on the tree | 0.04 | 1.3 to 1.9 |

@@ -33,6 +33,17 @@ Only the last was built.
 - **A process with little memory forgets old entries instead of deleting them.**
 - **Voiding a segment's verifications takes constant time.** It scanned the index, which another process's every append would have caused.
 
+## A single mount
+
+`bench/run start`, before and after 20cad841, alternately five times each, at a load average of 160 on 32 cores. That shows no difference, but could
+hide a small one.
+
+| Case | Median and range before, s | After | The mount's CPU s, before and after |
+|---|---|---|---|
+| Cold proxy | 4.76 (4.14 to 5.24) | 4.72 (4.56 to 7.64) | 1.86, 1.93 |
+| Warm proxy | 2.07 (2.01 to 2.48) | 1.82 (1.01 to 4.26) | 1.58, 1.63 |
+| Warm mount | 0.42 (0.35 to 0.69) | 0.52 (0.36 to 0.99) | 0.03, 0.04 |
+
 ## The records of revisions
 
 Six classes recorded revisions, and `RevisionTracker`, `TagFollower` and the client reconciled them. `MountStateStore` now owns the copies and the
