@@ -169,11 +169,14 @@ def test_every_command_finds_the_origin_and_the_standby_follows(cluster, start_s
     assert not list_copies(standby.directory, secret["data"][:100])
     run_on_origins(cluster, origins, "gc", "--keep=0", "--grace=0")
     run_zenith("key", "generate", cluster.keys / "next.key")
-    for server in (cluster.origin, standby):
-        server.arguments += ["--key", str(cluster.keys / "next.key")]
-        server.restart()
+    key_option = ["--key", str(cluster.keys / "next.key")]
+    cluster.origin.arguments += key_option
+    cluster.origin.restart()
     run_on_origins(cluster, origins, "key rotate", cluster.keys / "signing.pub",
                    cluster.keys / "next.pub", key="root.key")
+    wait_for_problem(standby, "cannot take over: no --key is a signing key")
+    standby.arguments += key_option
+    standby.restart()
     wait_for_standby(standby, cluster.origin.get_revision())
     result = run_on_origins(cluster, [standby], "gc", "--grace=0", "--json")
     assert json.loads(result.stdout)["removed_objects"] > 0

@@ -205,14 +205,17 @@ class ReplicationImpl final : public Replication {
     return keys;
   }
 
-  StatusOr<std::string> SignOffer(const EpochOffer& offer) const {
-    const auto head = repository_.GetHead();
+  StatusOr<PrivateKey> FindSigningKey(const RepositoryHead& head) const {
     for (const PrivateKey& key : options_.get_signing_keys()) {
-      if (!head->key_list.HasSigningKey(key.public_key())) continue;
-      return EncodeEpochOffer(offer, repository_, key);
+      if (head.key_list.HasSigningKey(key.public_key())) return key;
     }
     return FailedPreconditionError("no --key is a signing key of key list {}",
-                                   head->key_list.number);
+                                   head.key_list.number);
+  }
+
+  StatusOr<std::string> SignOffer(const EpochOffer& offer) const {
+    ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, FindSigningKey(*repository_.GetHead()));
+    return EncodeEpochOffer(offer, repository_, key);
   }
 
   StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& action) {
@@ -239,7 +242,13 @@ class ReplicationImpl final : public Replication {
       }
       if (has_lost_object) scrubber_.ClassifyCorruption();
     }
-    return tasks_.RunTask(std::move(task));
+    const bool is_sync = task.type == replication::RunTask::Type::kSyncToResponses;
+    replication::TaskFinished finished = tasks_.RunTask(std::move(task));
+    // The operator must learn of a missing key before the takeover.
+    if (const auto head = repository_.GetHead(); is_sync && head != nullptr && IsStandby()) {
+      finished.result.Update(FindSigningKey(*head).status());
+    }
+    return finished;
   }
 
   Repository& repository_;
