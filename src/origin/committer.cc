@@ -150,7 +150,8 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
           std::bind_front(&Committer::LoadObject, this), reader_.cache(), *head,
           {request.change_set, principal, request.publish_id, revision,
            Timestamp::FromUnixNanoseconds(GetUnixNanoseconds()), request.dry_run, base_root,
-           request.start_revision, head_age_clock_.GetAgeMilliseconds(head->manifest.revision)}));
+           request.start_revision, head_age_clock_.GetAgeMilliseconds(head->manifest.revision),
+           request.outgoing_links}));
   if (purge != nullptr) {
     draft.manifest.purge_revision = revision;
   } else if (!request.dry_run) {

@@ -24,6 +24,7 @@ struct CommitRequest {
   uint64_t purge_revision = 0;  // Of the manifest at which the content was prepared.
   uint64_t start_revision = 0;  // The current one when the publisher's command began.
   CheckedCatalogs checked_catalogs;
+  OutgoingLinks outgoing_links;
 };
 
 // Thread-safe. The references must outlive it.

@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "catalog/purge_list.h"
+#include "catalog/walk_budget.h"
 #include "origin/decay_detector.h"
 #include "origin/index_rebuilder.h"
 #include "origin/traces/trace_learner.h"
@@ -222,6 +223,14 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
     if (!session.dry_run) {
       MarkDecayedObjects(storage_.objects, dependencies_.repository.GetHead()->manifest,
                          commit.change_set);
+      // The commit searches for links only if another has preceded it.
+      if (const Manifest head = dependencies_.repository.GetHead()->manifest;
+          head.revision != commit.change_set.base_revision) {
+        WalkBudget walk_budget;
+        const TreeReader reader(std::bind_front(&ObjectStore::Get, &storage_.objects),
+                                reader_.cache(), nullptr, &walk_budget);
+        commit.outgoing_links = ListOutgoingLinks(reader, head.root, commit.change_set.operations);
+      }
       commit.checked_catalogs = session.verifier->CheckLargeTrees();
     }
     ZENITH_ASSIGN_OR_RETURN(reply, dependencies_.committer.Commit(commit));

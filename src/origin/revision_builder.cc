@@ -77,9 +77,10 @@ class RevisionBuilder {
     const std::vector<Operation>& operations = request_.change_set.operations;
     ZENITH_ASSIGN_OR_RETURN(EntryPtr head_root, reader_.LoadRoot(head_.manifest.root));
     const TreeChange change{reader_, std::move(head_root), std::make_shared<Entry>(root)};
-    ZENITH_ASSIGN_OR_RETURN(auto broken_link, FindLinkWithLostTarget(change, operations, [this] {
-                              return BuildReviewedRoot();
-                            }));
+    ZENITH_ASSIGN_OR_RETURN(
+        auto broken_link,
+        FindLinkWithLostTarget(
+            change, operations, [this] { return BuildReviewedRoot(); }, request_.outgoing_links));
     if (broken_link) return broken_link;
     ZENITH_ASSIGN_OR_RETURN(broken_link,
                             FindBrokenLink(change, operations, LinkSearch::kAboveWrittenPaths));

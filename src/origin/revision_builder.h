@@ -8,6 +8,7 @@
 #include "catalog/revision_index.h"
 #include "format/change_set.h"
 #include "origin/authorization.h"
+#include "publish/review/link_guard.h"
 #include "replica/repository.h"
 
 namespace zenith {
@@ -33,6 +34,7 @@ struct RevisionRequest {
   // A tag that a later revision has changed is a conflict.
   uint64_t start_revision = 0;
   uint64_t head_age_ms = 0;  // See HeadAgeClock.
+  OutgoingLinks outgoing_links;
 };
 
 // Writes nothing, so a refused change leaves no trace.

@@ -19,6 +19,8 @@ using namespace publish_tuning;
 // level. Only the publisher runs it, so it delays no other commit.
 constexpr uint64_t kMaxSearchedEntryCount = 1'000'000;
 constexpr size_t kMaxSearchedDepth = 32;
+// A smaller tree is searched under the commit lock, within about 40 ms.
+constexpr uint64_t kMinPresearchedEntryCount = 10'000;
 
 std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
   return fmt::format("symlink {} with target {} would lead to no file of the repository",
@@ -28,6 +30,30 @@ std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
 StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path) {
   ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, LinkResolver(reader, root).ResolvePath(path));
   return target >= LinkTarget::kFile;
+}
+
+// Returns the links of `top` that lead to no file if the repository holds only `top`, at `path`.
+StatusOr<std::vector<TreePath>> ListDependentLinks(const TreeReader& reader, const TreePath& path,
+                                                   const Entry& top) {
+  Entry root = top;
+  for (size_t depth = path.size(); depth-- > 0;) {
+    root.name = path[depth];
+    Entry parent = MakeDirectoryEntry("");
+    parent.listing = Listing::FromEntries({std::move(root)});
+    root = std::move(parent);
+  }
+  const auto shared_root = std::make_shared<const Entry>(std::move(root));
+  std::vector<TreePath> links;
+  const auto visit = [&](const TreePath& suffix, const Entry* /*before*/,
+                         const Entry* entry) -> StatusOr<bool> {
+    if (!entry->is_symlink()) return entry->is_directory();
+    TreePath link_path = JoinTreePaths(path, suffix);
+    ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(reader, shared_root, link_path));
+    if (!is_intact) links.push_back(std::move(link_path));
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, nullptr, &top, visit));
+  return links;
 }
 
 class BrokenLinkFinder {
@@ -277,11 +303,47 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
   return finder.description();
 }
 
+OutgoingLinks ListOutgoingLinks(const TreeReader& reader, const ObjectRef& head_root,
+                                std::span<const Operation> operations) {
+  OutgoingLinks outgoing_links;
+  const auto search_put = [&](const Operation& put) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr top, reader.LoadRoot(put.root_catalog));
+    if (GetSubtreeCounts(*top).entry_count < kMinPresearchedEntryCount) return OkStatus();
+    const auto overlaps_put = [&](const Operation& other) {
+      return other.EditsTree() &&
+             (HasPathPrefix(other.path, put.path) || HasPathPrefix(put.path, other.path));
+    };
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(head_root));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, reader.LookUpPath(root, put.path));
+    if (replaced != nullptr || std::ranges::count_if(operations, overlaps_put) > 1)
+      return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(auto links, ListDependentLinks(reader, put.path, *top));
+    outgoing_links[put.path] = std::move(links);
+    return OkStatus();
+  };
+  for (const Operation& operation : operations) {
+    if (operation.type == Operation::Type::kPut) search_put(operation).IgnoreError();
+  }
+  return outgoing_links;
+}
+
 StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
     const TreeChange& change, std::span<const Operation> operations,
-    absl::FunctionRef<EntryPtr()> load_intended_root) {
+    absl::FunctionRef<EntryPtr()> load_intended_root, const OutgoingLinks& outgoing_links) {
   std::optional<std::string> description;
   std::optional<EntryPtr> intended_root;
+  const auto check_link = [&](const TreePath& path) -> Status {
+    if (description) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(change.reader, change.after, path));
+    if (is_intact) return OkStatus();
+    if (!intended_root) intended_root = load_intended_root();
+    if (*intended_root == nullptr) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const bool is_lost, LeadsToFile(change.reader, *intended_root, path));
+    if (!is_lost) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, change.reader.LookUpPath(change.after, path));
+    description = DescribeBrokenLink(path, *link);
+    return OkStatus();
+  };
   uint64_t remaining_entry_count = kMaxCopiedLinkSearchEntryCount;
   for (const Operation& operation : operations) {
     const bool is_copy = operation.type == Operation::Type::kCopy;
@@ -296,16 +358,15 @@ StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
       }
       if (description || after == nullptr || after->is_file()) return false;
       if (after->is_directory()) return true;
-      const TreePath path = JoinTreePaths(operation.path, suffix);
-      ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(change.reader, change.after, path));
-      if (is_intact) return false;
-      if (!intended_root) intended_root = load_intended_root();
-      if (*intended_root == nullptr) return false;
-      ZENITH_ASSIGN_OR_RETURN(const bool is_lost, LeadsToFile(change.reader, *intended_root, path));
-      if (is_lost) description = DescribeBrokenLink(path, *after);
+      ZENITH_RETURN_IF_ERROR(check_link(JoinTreePaths(operation.path, suffix)));
       return false;
     };
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, change.SelectSubtree(operation.path));
+    if (const auto found = outgoing_links.find(operation.path);
+        found != outgoing_links.end() && subtree.before == nullptr) {
+      for (const TreePath& path : found->second) ZENITH_RETURN_IF_ERROR(check_link(path));
+      continue;
+    }
     ZENITH_RETURN_IF_ERROR(
         DiffTrees(change.reader, subtree.before.get(), subtree.after.get(), visit));
   }

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -28,12 +29,21 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
                                                     std::span<const Operation> operations,
                                                     LinkSearch search);
 
+// By the path of a put, the paths of its symlinks that lead to no file of its own tree. No other
+// change can break the remaining ones.
+using OutgoingLinks = std::map<TreePath, std::vector<TreePath>>;
+
+// Searches each large put that creates its path in `head_root`, and that no other operation
+// overlaps. Omits a put whose tree it cannot read.
+OutgoingLinks ListOutgoingLinks(const TreeReader& reader, const ObjectRef& head_root,
+                                std::span<const Operation> operations);
+
 // Returns a sentence about a link anywhere in the written trees that leads to no file after
 // `change`, but to one in the tree that the publisher intended. Calls `load_intended_root` at most
 // once, and finds nothing if it returns null. A copy that is too large to search also gets a
-// sentence.
+// sentence. Of a new tree in `outgoing_links`, it reads only those links.
 StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
     const TreeChange& change, std::span<const Operation> operations,
-    absl::FunctionRef<EntryPtr()> load_intended_root);
+    absl::FunctionRef<EntryPtr()> load_intended_root, const OutgoingLinks& outgoing_links = {});
 
 }  // namespace zenith

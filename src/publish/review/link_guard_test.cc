@@ -1,6 +1,8 @@
 #include "publish/review/link_guard.h"
 
 #include "base/testing/status_matchers.h"
+#include "catalog/listing_builder.h"
+#include "catalog/tree_builder.h"
 
 namespace zenith {
 namespace {
@@ -33,6 +35,38 @@ TEST(LinkGuardTest, RestoredLinkConflictsWithRemovalOfItsTarget) {
   EXPECT_THAT(DescribeRollbackConflict({MakeSymlinkEntry("link", "../tool")}),
               testing::HasSubstr("/view/link"));
   EXPECT_EQ(DescribeRollbackConflict({MakeSymlinkEntry("link", "../absent")}), "");
+}
+
+TEST(LinkGuardTest, ListsTheLinksThatDependOnOtherPaths) {
+  std::map<ObjectRef, std::string> objects;
+  const ObjectWriter writer = [&](const ObjectRef& object, std::string bytes) {
+    objects[object] = std::move(bytes);
+    return OkStatus();
+  };
+  const TreeReader reader(
+      [&](const ObjectRef& object) -> StatusOr<std::string> { return objects.at(object); });
+  TreeBuilder builder(writer);
+  ASSERT_OK(builder.BeginDirectory(MakeDirectoryEntry("")));
+  for (int index = 0; index < 10'000; ++index) {
+    ASSERT_OK(
+        builder.AddEntry({.name = fmt::format("{:05}", index), .content_hash = ComputeHash("")}));
+  }
+  for (const auto& [name, target] :
+       std::map<std::string, std::string>{{"absolute", "/sw/app/v2/00001"},
+                                          {"inner", "00001"},
+                                          {"other", "../v1"},
+                                          {"returning", "../v2/00001"},
+                                          {"through", "other/tool"}}) {
+    ASSERT_OK(builder.AddEntry(MakeSymlinkEntry(name, target)));
+  }
+  ASSERT_OK(builder.EndDirectory());
+  const TreePath path = {"app", "v2"};
+  std::vector operations = {Operation::MakePut(path, builder.Finish().value())};
+  const ObjectRef head_root = WriteRootCatalog(writer, *MakeRoot({})).value();
+  EXPECT_EQ(ListOutgoingLinks(reader, head_root, operations),
+            (OutgoingLinks{{path, {{"app", "v2", "other"}, {"app", "v2", "through"}}}}));
+  operations.push_back(Operation::MakeRemove({"app", "v2", "00001"}));
+  EXPECT_EQ(ListOutgoingLinks(reader, head_root, operations), OutgoingLinks());
 }
 
 TEST(LinkGuardTest, CopyThatIsTooLargeToSearchIsAConflict) {
