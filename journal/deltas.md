@@ -119,7 +119,11 @@ no release has start packs.
 
 | Without and with deltas | Uploaded MB per release | LAN MB with the predecessor | Cold LAN MB, last release |
 |---|---|---|---|
-| 8,000 files, 12 releases | 14.3, 1.9 | 13.3, 2.3 | 38.5, 36.3 |
+| 20,000 files, 30 releases | 35.4, 6.1 | 32.9, 9.4 | 106, 82 |
+| 190,000 files, 3 releases | 339, 42 | 312, 45 | 1,079, 1,040 |
+
+The cold worker gains bytes, because without deltas the changed files leave their neighbours' blocks sparse. The second row ran on an idle machine with 32 cores, over loopback.
+A publish took 4.1 and 4.8 s. Three alternating cold jobs took 3.3, 3.4 and 4.6 s without deltas, and 3.8, 3.9 and 5.2 s with them.
 
 The first version downloaded the sample by itself, and asked before each download whether its packs were lost. At 100 ms to the origin and without a rate limit, dry runs of
 the two SciPy pairs then took 1.7 and 2.05 times as long as without deltas. With one download, and no question about packs that an earlier answer had leased, they take 1.2 and
@@ -176,6 +180,8 @@ The runs without deltas also copy blocks, so the first two cold figures are abou
   that the targets would cost a cold worker over 1.15 times.
 - **SciPy patch, 28 MB against 18.** Of 132 MB of changed traced content, 62 have no match of 256 bytes: recompiled extension modules and the
   interpreter. Traces of rebuilt files name whole chunks. With exact pages the prototype needs 8.7 MB, so precise traces are the next step.
+- **A cold job of 190,000 files took 1.14 times as long,** in the median of three runs whose ranges overlap, against a limit of 1.1. Two fifths of its files have two extents
+  in different packs. We suspect the worker's work per extent, but have not profiled it.
 - **The push after a first release.** A site fetches the copied blocks again, because a proxy caches by pack.
 
 ## Wrong guesses
