@@ -67,7 +67,8 @@ def test_sites_lists_workers_errors_pushes_and_job_starts(cluster):
     proxies = [start_site(cluster, HOSTILE_NAME, allowed=cluster.replicas) for _ in range(2)]
     cluster.start_proxy()
     mounts = [cluster.start_mount("--no-prefetch", proxies=proxies) for _ in range(2)]
-    post_report(cluster.replicas[0], list_reads("app/v1", {"bin/tool": b"tool 1"}), proxies[0])
+    for proxy in proxies:
+        post_report(cluster.replicas[0], list_reads("app/v1", {"bin/tool": b"tool 1"}), proxy)
     run_sites(cluster, "--wait", "--pushed=/app/v1/", "--site", HOSTILE_NAME)
     site = wait_for_site(cluster, HOSTILE_NAME, lambda site: site["workers"] == 2
                          and len(site["proxies"]) == 2, server=cluster.replicas[0])
@@ -146,6 +147,18 @@ def test_usage_has_cold_reads_short_mounts_and_traces(cluster):
         "site", "site", "other", None, None]
     output = run_zenith("usage", mount.path, "--unused=180d").stdout
     assert "/app/v5" in output and "/app/v1" not in output and "0 of 2 sites cover" in output
+
+
+def test_usage_has_the_reads_before_a_reload(cluster):
+    cluster.start_origin()
+    publish_releases(cluster, 2)
+    proxy = cluster.start_proxy()
+    mount = cluster.start_mount("--no-prefetch")
+    (mount.path / "app/v1/bin/tool").read_text()
+    run_zenith("reload", mount.path)
+    proxy.arguments += ["--site=site", "--report-interval=50ms"]
+    proxy.restart()
+    wait_for_unused(cluster, ["/app/v2"])
 
 
 def test_usage_has_reads_that_the_page_cache_answers(cluster):

@@ -67,10 +67,10 @@ struct WorkerReport {
   UsageTable::UseMap uses;
 };
 
-// In ascending order of severity.
-enum class PushState : uint8_t { kComplete = 1, kFetching, kOverBudget, kFailed };
-inline constexpr auto kPushStateNames =
-    std::to_array<std::string_view>({"", "complete", "fetching", "over-budget", "failed"});
+// In ascending order of severity. Only a sum of several proxies can be kPartial.
+enum class PushState : uint8_t { kComplete = 1, kFetching, kOverBudget, kFailed, kPartial };
+inline constexpr auto kPushStateNames = std::to_array<std::string_view>(
+    {"", "complete", "fetching", "over-budget", "failed", "partial"});
 
 inline std::string_view GetPushStateName(PushState state) {
   return kPushStateNames.at(static_cast<size_t>(state));

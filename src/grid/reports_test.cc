@@ -74,6 +74,18 @@ TEST_F(ReportsTest, CountsEachWorkerOnceAndForgetsOldCounts) {
             std::tuple(0, 0, 1, "current"));
 }
 
+TEST_F(ReportsTest, PushIsCompleteOnlyOnceEveryProxyHasCompletedIt) {
+  const auto report_pushes = [&](const char* name, std::vector<PushReport> pushes) {
+    EXPECT_TRUE(
+        origin_->AddReport({"site", {.name = name, .pushes = std::move(pushes)}}, now_).ok());
+    return GetSite().pushes.at(0).state;
+  };
+  report_pushes("p1", {{"app"}});
+  EXPECT_EQ(report_pushes("p2", {}), PushState::kPartial);
+  EXPECT_EQ(report_pushes("p2", {{"app", PushState::kFetching}}), PushState::kFetching);
+  EXPECT_EQ(report_pushes("p2", {{"app"}}), PushState::kComplete);
+}
+
 TEST_F(ReportsTest, CountsAddressesThatPollWithoutReporting) {
   for (; now_ < kStart + 600; now_ += 60) {
     for (const char* address : {"1", "old worker"}) proxy_.RecordManifestRequest(address, now_);

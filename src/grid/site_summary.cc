@@ -19,15 +19,22 @@ bool IsSilent(const ProxyRecord& proxy, int64_t now) {
 std::vector<PushReport> CombinePushes(const std::vector<const ProxyStatus*>& statuses) {
   std::vector<PushReport> pushes;
   absl::flat_hash_map<std::string_view, size_t> indexes_by_release;
+  absl::flat_hash_map<std::string_view, size_t> proxy_counts;
   for (const ProxyStatus* status : statuses) {
     for (const PushReport& push : status->pushes) {
       const auto [found, is_new] = indexes_by_release.try_emplace(push.release, pushes.size());
       PushReport& sum =
           is_new ? pushes.emplace_back(PushReport{push.release}) : pushes[found->second];
+      ++proxy_counts[push.release];
       sum.state = std::max(sum.state, push.state);
       sum.cached_bytes += push.cached_bytes;
       sum.total_bytes += push.total_bytes;
     }
+  }
+  // Each proxy pushes only the objects that it owns.
+  for (PushReport& sum : pushes) {
+    if (sum.state == PushState::kComplete && proxy_counts[sum.release] < statuses.size())
+      sum.state = PushState::kPartial;
   }
   return pushes;
 }

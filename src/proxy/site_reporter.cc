@@ -66,7 +66,7 @@ std::vector<PushReport> SelectPushes(std::vector<PushStatus> statuses,
   std::vector<PushReport> pushes;
   for (const PushStatus& status : statuses) {
     const size_t index = std::ranges::find(kPushStateNames, status.state) - kPushStateNames.begin();
-    const auto state = index < kPushStateNames.size() ? PushState(index) : PushState::kFailed;
+    const auto state = std::min(PushState(index), PushState::kFailed);
     pushes.push_back({status.release, state, status.cached_bytes, status.total_bytes});
   }
   return pushes;

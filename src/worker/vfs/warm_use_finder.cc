@@ -16,10 +16,6 @@ std::string_view GetPathInTree(std::string_view path) {
 
 }  // namespace
 
-WarmUseFinder::WarmUseFinder(MountContext* context) : context_(*context) {
-  if (context_.table().ListCachedFiles().empty()) page_counts_.emplace();
-}
-
 std::vector<HeldFile> WarmUseFinder::EndRound() {
   const MutexLock lock(mutex_);
   const int64_t now = GetUnixSeconds();
@@ -45,7 +41,7 @@ std::vector<HeldFile> WarmUseFinder::EndRound() {
     ranked_files.emplace(rank, HeldFile{file.key, GetPathInMount(file, *node)});
   }
   for (const auto& [key, page_count] : page_counts) {
-    if (page_counts_ && page_count > (*page_counts_)[key]) context_.jobs().RecordUse(key, now);
+    if (page_count > page_counts_[key]) context_.jobs().RecordUse(key, now);
   }
   page_counts_ = std::move(page_counts);
   std::vector<HeldFile> files;

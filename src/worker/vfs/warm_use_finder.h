@@ -11,7 +11,7 @@ namespace zenith {
 // block.
 class WarmUseFinder {
  public:
-  explicit WarmUseFinder(MountContext* context);
+  explicit WarmUseFinder(MountContext* context) : context_(*context) {}
 
   // Records the uses, and removes all watches. Returns the files to watch next.
   std::vector<HeldFile> EndRound();
@@ -23,8 +23,9 @@ class WarmUseFinder {
   MountContext& context_;
   Mutex mutex_;
   UseWatches watches_ ABSL_GUARDED_BY(mutex_);
-  // Of the previous round, by usage key. Unset until then if an earlier daemon has sent the pages.
-  std::optional<absl::flat_hash_map<std::string, uint64_t>> page_counts_ ABSL_GUARDED_BY(mutex_);
+  // Of the previous round, by usage key. A new daemon has none, and so takes every cached file for
+  // used. That covers the uses which its predecessor had not reported.
+  absl::flat_hash_map<std::string, uint64_t> page_counts_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith
