@@ -15,6 +15,7 @@ from harness.repositories import (
 )
 from harness.site_reports import post_site_report
 from harness.traces import list_reads, post_report
+from test_standby import shorten_timeout, start_standby  # noqa: F401 (fixture)
 
 RELEASE = {"bin/tool": "tool", "lib/core": "core"}
 HOSTILE_NAME = "<script>alert(\"Zürich\")</script> & '\\"
@@ -106,6 +107,7 @@ def test_wait_ends_only_once_every_site_has_the_tag(cluster):
     slow_proxy = start_site(cluster, "slow")
     wait_for_site(cluster, "slow")
     slow_proxy.stop()
+    assert "slow" in run_sites(cluster, "--proxy", slow_proxy.url, "--allow-direct").stdout
     cluster.run_publisher_command("tag", "stable", "1")
     run_sites(cluster, "--wait", "--tag=stable", "--site=fast")
     assert '"fast"' not in wait_for_timeout('"slow" has revision 1', "--tag=stable")
@@ -208,6 +210,22 @@ def test_reports_survive_restarts_and_refill_a_recovered_origin(cluster):
     proxy.start()
     wait_until_ready(cluster.origin.start())
     wait_for_unused(cluster, ["/app/v2"])
+
+
+def test_reports_reach_a_standby_that_has_taken_over(cluster, start_standby):  # noqa: F811
+    replicas = start_group(cluster)
+    standby = start_standby()
+    publish_releases(cluster, 2)
+    start_site(cluster, "site", allowed=replicas)
+    mount = cluster.start_mount("--no-prefetch")
+    (mount.path / "app/v1/bin/tool").read_text()
+    wait_for_unused(cluster, ["/app/v2"])
+    mount.stop()
+    cluster.origin.kill()
+    shorten_timeout(standby)
+    cluster.origin = standby
+    wait_for_unused(cluster, ["/app/v2"])
+    wait_for_site(cluster, "site", server=replicas[0])
 
 
 def test_each_repository_of_a_proxy_gets_only_its_own_reports(cluster, tmp_path):

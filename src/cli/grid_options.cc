@@ -23,9 +23,15 @@ StatusOr<GridState> FetchFromServer(FetcherOptions options, const std::string& u
 StatusOr<GridState> FetchGridState(const BrowseOptions& options, bool includes_usage) {
   ZENITH_ASSIGN_OR_RETURN(const FetcherOptions fetch, GetFetcherOptions(options));
   Status first_error;
+  const std::string_view path = includes_usage ? kSiteUsageUrlPath : kSiteReportsUrlPath;
   for (const std::string& url : fetch.replica_urls) {
-    StatusOr<GridState> state =
-        FetchFromServer(fetch, url, includes_usage ? kSiteUsageUrlPath : kSiteReportsUrlPath);
+    StatusOr<GridState> state = FetchFromServer(fetch, url, path);
+    // A proxy of an older version, or one that is down, ends such a request.
+    if (!state.ok() && fetch.allow_direct && !fetch.proxy_urls.empty()) {
+      FetcherOptions direct = fetch;
+      direct.proxy_urls = direct.backup_proxy_urls = {};
+      state = FetchFromServer(std::move(direct), url, path);
+    }
     if (state.ok()) return state;
     first_error.Update(AddContext(state.status(), "cannot get the sites' reports from " + url));
   }
