@@ -27,3 +27,18 @@ The sampled job sent 11,800 and 17,500 reads instead of 600 to 800.
 - The patch's cluster test fails: its trace is marked as page-exact, although it holds nearly the whole file. The mark must depend on refusals that happened.
 
 A next attempt should treat a page-exact trace like a profile in replay, and needs a repack without anybody's help, or it gains nothing on an existing release.
+
+## Without sampling
+
+[Reports without unread files](reported-files.md) cost no job anything. The eight seen SciPy programs ran twice on a release, and then once each on a
+cold worker. [Their touched pages](start-packs.md) compress to 90 MB, without catalogs. Single runs:
+
+| LAN MB | Ordinary layout | After `repack` |
+|---|---|---|
+| Without prefetching | 223 | |
+| Before | 287 | 208 |
+| After | 249 | 185 |
+
+That is 2.8 and 2.1 times the pages, so the target is still missed. The ordinary layout cannot meet it, since its blocks alone are 2.1 times the pages. It
+needs both exact pages and a new layout, and only a publisher can sign one. `zenith repack -- TEST` and profiles provide both. A second attempt at sampling was
+therefore not made: it would slow some jobs down, and help only a release that is repacked anyway.

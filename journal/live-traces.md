@@ -1,5 +1,7 @@
 # A storm that learns from itself
 
+> [reported-files.md](reported-files.md) has later changes to who asks and what matches.
+
 **Problem.** In a storm of 40 machines, jobs of a variant that the site had never run took twice as long as the others, even 28 s after the first had
 arrived. A trace reached them only after one job had ended, paused for a second, and been learned by the origin.
 
