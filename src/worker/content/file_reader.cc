@@ -1,5 +1,7 @@
 #include "worker/content/file_reader.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -13,17 +15,20 @@ constexpr size_t kOwnDecodeCount = 3;
 bool TakeCheckpointPage(BlockCache& cache, std::span<const FileExtent> extents, uint64_t offset,
                         std::span<char> output) {
   bool has_block = false;
+  const uint64_t page_bytes = getpagesize();
   for (const auto& [file_offset, extent] : extents) {
-    const uint64_t begin = std::max(offset, file_offset);
     const uint64_t end = std::min(offset + output.size(), file_offset + extent.length);
-    const std::span<char> bytes = output.subspan(begin - offset, end - begin);
-    if (!extent.block) {
-      std::ranges::fill(bytes, 0);
-      continue;
+    for (uint64_t begin = std::max(offset, file_offset), size = 0; begin < end; begin += size) {
+      size = std::min(end - begin, page_bytes - begin % page_bytes);
+      const std::span<char> bytes = output.subspan(begin - offset, size);
+      if (!extent.block) {
+        std::ranges::fill(bytes, 0);
+        continue;
+      }
+      const BlockPart part{*extent.block, extent.block_offset + (begin - file_offset), size};
+      if (!cache.TakePart(part, bytes)) return false;
+      has_block = true;
     }
-    const BlockPart part{*extent.block, extent.block_offset + (begin - file_offset), bytes.size()};
-    if (!cache.TakePart(part, bytes)) return false;
-    has_block = true;
   }
   return has_block;
 }

@@ -10,6 +10,10 @@
 namespace zenith {
 namespace {
 
+// In a file that is only mapped, a checkpoint has this many further pages on each side, so that the
+// job probably touches one. See journal/real-programs.md.
+constexpr uint64_t kMarginPageCount = 4;
+
 // The stored sizes of the blocks that have no proof yet, by their hash prefixes.
 using StoredSizes = absl::flat_hash_map<uint64_t, uint64_t>;
 
@@ -18,8 +22,7 @@ struct Candidate {
   uint64_t begin_offset = 0;
   uint64_t end_offset = 0;
   std::vector<BlockRef> blocks;  // Those whose use a read of these pages proves.
-  // The stored bytes of `blocks`, scaled by the probability of that read.
-  uint64_t expected_bytes = 0;
+  uint64_t stored_bytes = 0;     // Of `blocks`.
 };
 
 // Returns the pages of `range` that hold only `item`, or if there are none, all that hold it.
@@ -35,6 +38,7 @@ std::pair<uint64_t, uint64_t> FindExtentPages(const PageRange& range, const File
 void AddCandidates(const PageRange& range, const StoredSizes& unproven_sizes,
                    std::vector<Candidate>& candidates) {
   const uint64_t page_bytes = getpagesize();
+  const uint64_t margin_bytes = range.file->is_read_whole ? 0 : kMarginPageCount * page_bytes;
   const BlockRef* previous_block = nullptr;
   for (const FileExtent& item : range.extents) {
     if (!item.extent.block || !unproven_sizes.contains(item.extent.block->hash.GetPrefix())) {
@@ -43,22 +47,17 @@ void AddCandidates(const PageRange& range, const StoredSizes& unproven_sizes,
     }
     const BlockRef& block = *item.extent.block;
     const auto [begin, end] = FindExtentPages(range, item);
-    if (!range.file->is_read_whole) {
-      const uint64_t length = std::min<uint64_t>(end - begin, item.extent.length);
-      candidates.push_back(
-          {&range, begin, end, {block}, block.stored_size * length / item.extent.length});
-      continue;
-    }
-    candidates.push_back(
-        {&range, begin, std::min(end, begin + page_bytes), {block}, block.stored_size});
+    const uint64_t end_offset = std::min(end, begin + page_bytes + 2 * margin_bytes);
+    candidates.push_back({&range, begin, end_offset, {block}, block.stored_size});
     const uint64_t shared_offset = RoundDown(item.file_offset, page_bytes);
     if (previous_block != nullptr && previous_block->hash != block.hash &&
         shared_offset != item.file_offset) {
-      candidates.push_back({&range,
-                            shared_offset,
-                            std::min(range.end_offset, shared_offset + page_bytes),
-                            {*previous_block, block},
-                            uint64_t{previous_block->stored_size} + block.stored_size});
+      candidates.push_back(
+          {&range,
+           shared_offset - std::min(margin_bytes, shared_offset - range.begin_offset),
+           std::min(range.end_offset, shared_offset + page_bytes + margin_bytes),
+           {*previous_block, block},
+           uint64_t{previous_block->stored_size} + block.stored_size});
     }
     previous_block = &block;
   }
@@ -80,12 +79,8 @@ void CutOutCheckpoints(Slice& slice, std::vector<Candidate> checkpoints, BlockCa
     };
     for (; checkpoint != checkpoints.end() && checkpoint->range == &range; ++checkpoint) {
       add_range(checkpoint->begin_offset, nullptr);
-      if (range.file->is_read_whole) {
-        add_range(checkpoint->end_offset, &cache);
-      } else {
-        slice.checkpoint_blocks.push_back(checkpoint->blocks.front());
-        offset = std::max(offset, checkpoint->end_offset);
-      }
+      while (offset < checkpoint->end_offset)
+        add_range(std::min(offset + getpagesize(), checkpoint->end_offset), &cache);
     }
     if (offset == range.begin_offset) {
       ranges.push_back(std::move(range));
@@ -130,9 +125,9 @@ absl::flat_hash_set<uint64_t> ProveBlocks(Slice& slice, std::span<const BlockRef
   if (proven_bytes >= min_stored_bytes) return proven_keys;
   std::vector<Candidate> candidates;
   for (const PageRange& range : slice.ranges) AddCandidates(range, unproven_sizes, candidates);
-  // A page costs the job less than an extent, and larger blocks need fewer requests.
+  // A file that is read whole is a certain proof, and larger blocks need fewer requests.
   std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& item) {
-    return std::pair(item.range->file->is_read_whole, item.expected_bytes);
+    return std::pair(item.range->file->is_read_whole, item.stored_bytes);
   });
   const auto is_unproven = [&](const BlockRef& block) {
     return unproven_sizes.contains(block.hash.GetPrefix());

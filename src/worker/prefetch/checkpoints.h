@@ -14,8 +14,8 @@ uint64_t ChooseProvenPercent(const PrefetchStream& stream, bool is_unordered = f
 // the hash prefixes of the proven blocks. The pages stay claimed until the job reads them.
 //
 // In a file that the job is expected to read whole, a checkpoint is one page, preferably one that
-// two blocks share. It stays in `slice.ranges`, with `cache` as its PageRange::checkpoint_cache.
-// In any other file it is a whole extent, whose block is added to `slice.checkpoint_blocks`.
+// two blocks share. In any other file it includes a few pages on each side. Each page stays in
+// `slice.ranges`, with `cache` as its PageRange::checkpoint_cache.
 absl::flat_hash_set<uint64_t> ProveBlocks(Slice& slice, std::span<const BlockRef> blocks,
                                           uint64_t min_stored_bytes, BlockCache& cache);
 

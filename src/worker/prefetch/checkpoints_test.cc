@@ -44,11 +44,15 @@ class CheckpointsTest : public testing::Test {
   uint64_t file_size_ = 0;
 };
 
-TEST_F(CheckpointsTest, TheCheckpointOfAPartlyReadFileIsNotThePageThatTwoExtentsShare) {
-  MakeSlice(2, /*is_read_whole=*/false);
-  std::ranges::reverse(slice_.ranges);
-  ProveBlocks(slice_, {{slice_.blocks.front()}}, 1, cache_);
-  EXPECT_EQ(CountUnstoredBytes(), 32 * page_bytes_);
+TEST_F(CheckpointsTest, NineSinglePagesOfAPartlyReadFileProveTwoBlocks) {
+  MakeSlice(3, /*is_read_whole=*/false);
+  EXPECT_EQ(ProveBlocks(slice_, std::span(slice_.blocks).subspan(1), 1, cache_).size(), 2);
+  std::vector<uint64_t> pages;
+  for (const PageRange& range : slice_.ranges) {
+    if (range.checkpoint_cache != nullptr) pages.push_back(range.begin_offset / page_bytes_);
+  }
+  EXPECT_THAT(pages, testing::ElementsAre(60, 61, 62, 63, 64, 65, 66, 67, 68));
+  EXPECT_EQ(CountUnstoredBytes(), 9 * page_bytes_);
 }
 
 TEST_F(CheckpointsTest, TheCheckpointOfOneBlockOfAWhollyReadFileIsOnePageOfThatBlock) {
@@ -73,7 +77,9 @@ TEST_F(CheckpointsTest, ACheckpointNamesTheBlockOfItsExtentIfARawBlockHasTheSame
   BlockRef raw_block = slice_.blocks.back();
   raw_block.content_size = raw_block.stored_size;
   ProveBlocks(slice_, {{raw_block}}, 1, cache_);
-  EXPECT_EQ(slice_.checkpoint_blocks.at(0).content_size, extent_bytes_);
+  const auto checkpoint = std::ranges::find(slice_.ranges, &cache_, &PageRange::checkpoint_cache);
+  ASSERT_NE(checkpoint, slice_.ranges.end());
+  EXPECT_EQ(checkpoint->extents.back().extent.block->content_size, extent_bytes_);
 }
 
 TEST_F(CheckpointsTest, ARepeatedChoiceKeepsTheCheckpointAndAddsNone) {

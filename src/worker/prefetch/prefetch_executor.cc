@@ -402,10 +402,6 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
       if (batch->should_decode) blocks_to_decode.push_back({block, *outcome});
       loaded_blocks.emplace(block.hash, *std::move(outcome));
     }
-    for (const BlockRef& block : slice->checkpoint_blocks) {
-      if (const auto found = loaded_blocks.find(block.hash); found != loaded_blocks.end())
-        blocks_to_decode.push_back({block, found->second});
-    }
     cache_.StartDecoding(blocks_to_decode);
     if (loaded_blocks.size() < slice->blocks.size()) DropBatches(batch->stream);
     if (slice->ranges.empty()) return end_slice();

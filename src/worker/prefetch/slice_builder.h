@@ -27,7 +27,6 @@ struct Slice {
   std::vector<PageRange> ranges;                // Claimed.
   std::vector<BlockRef> blocks;                 // In order of first use.
   uint64_t stored_bytes = 0;                    // Of the fetch units of `blocks`.
-  std::vector<BlockRef> checkpoint_blocks;      // See ProveBlocks.
   std::vector<WatchRequest::Item> watch_items;  // The listings, and the steps that have `ranges`.
   // Why the slice ends before a step whose extents could not be loaded. May be a pending error.
   Status status;
