@@ -49,6 +49,8 @@ three alternating runs, with no other change between the commits.
 
 The later worker takes 1.55 times as long as with a learned trace, down from 3.0. The target of 1.2 is missed: it ends within 0.4 s of the first worker.
 
+At b3dc10be the first worker took 4.38 s, the later one 2.23 (2.19 to 2.39) and a seen variant 1.47, in three runs with a WAN of 10 ms. The ratio is unchanged.
+
 ## Limits
 
 A follower cannot pass its source. One that arrives 3 s after the first job ends with that job at best, so it is as fast as a job with a learned trace only if

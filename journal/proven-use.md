@@ -63,4 +63,4 @@ pair moved the same bytes under every design of series 1, but a load of 160 made
 
 [watched-reads.md](watched-reads.md) has since removed most checkpoints of small files.
 The request for a checkpoint runs the planner and may wake the executor before its reply. Replying first was not tried. In a file that is mapped and
-not read whole, a checkpoint is still a whole extent, so such a job requests about half of its content beyond the free part of the budget.
+not read whole, a checkpoint was a whole extent until [real-programs.md](real-programs.md).
