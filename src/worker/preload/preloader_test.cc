@@ -5,7 +5,6 @@
 #include <filesystem>
 #include <future>
 #include <random>
-#include <set>
 
 #include "base/metrics.h"
 #include "base/process.h"
@@ -236,19 +235,24 @@ TEST_F(PreloaderTest, LeavesOneExtentOfASliceForTheJobToConfirm) {
   EXPECT_GT(stream_->GetAvailableBytes(), kGiB - kPageBytes);
 }
 
-TEST_F(PreloaderTest, CheckpointLeavesNoPageThatTwoExtentsShare) {
-  const uint64_t extent_bytes = 3 * kPageBytes + 100;
-  Mount({{"file", GenerateRandomBytes(25 * extent_bytes)}});
+TEST_F(PreloaderTest, EachPageOfTheCheckpointOfAMappedFileReachesTheBlockCache) {
+  const uint64_t extent_bytes = 10 * kPageBytes + 100;
+  const std::string content = GenerateRandomBytes(2 * extent_bytes);
+  Mount({{"file", content}});
   stream_ = MakeStream({.target = PrefetchTarget::kPageCache, .limits = {.initial_bytes = kGiB}});
-  ASSERT_OK(RunBatch({MakeRange("file", 0, UINT64_MAX, extent_bytes)}));
-  const std::vector<size_t> pages = ListCachedPages("file");
-  std::set<uint64_t> extent_indexes;
-  for (size_t page = 0; (page + 1) * kPageBytes <= 25 * extent_bytes; ++page) {
-    if (std::ranges::count(pages, page) > 0) continue;
-    extent_indexes.insert(page * kPageBytes / extent_bytes);
-    extent_indexes.insert(((page + 1) * kPageBytes - 1) / extent_bytes);
+  const PrefetchStep step = MakeRange("file", 0, UINT64_MAX, extent_bytes);
+  ASSERT_OK(RunBatch({step}));
+  EXPECT_THAT(ListCachedPages("file"),
+              testing::Each(testing::AnyOf(testing::Lt(6), testing::Gt(14))));
+  for (uint64_t offset = 6 * kPageBytes, size = 0; offset < 15 * kPageBytes; offset += size) {
+    size = std::min(kPageBytes - offset % kPageBytes, extent_bytes - offset % extent_bytes);
+    const Extent& extent = step.entry->extents.at(offset / extent_bytes);
+    std::string part(size, '\0');
+    EXPECT_TRUE(block_cache_.TakePart(
+        {extent.block.value_or(BlockRef()), extent.block_offset + offset % extent_bytes, size},
+        part));
+    EXPECT_EQ(part, content.substr(offset, size)) << offset;
   }
-  EXPECT_EQ(extent_indexes.size(), 1);
 }
 
 TEST_F(PreloaderTest, CheckpointPageReachesTheBlockCacheInsteadOfTheKernel) {
