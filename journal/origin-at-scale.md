@@ -37,3 +37,6 @@ After a takeover, publishes resume within the 30 s, but 9 s later than they coul
 Cancelling that sync when the epoch names another origin is the next step.
 
 An origin on an empty directory copied 242 MB in 15 s, at most 35% from one replica. Its index took another 37 s.
+
+**The gain of the parallel rebuild is not established.** With a million files and a load near 100, it took 3.9 to 5.0 s, against 3.8 to 6.7 s for 0.4.0 (three alternating runs), and used 15% more CPU
+time. A fourth run took 2.3 s. Appends to the index are serial, which may bound it. It needs an idle machine.
