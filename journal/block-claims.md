@@ -69,7 +69,7 @@ the ranges of those two runs each overlap.
 **It is wrong about 80 workers behind 50 Mbit/s,** with 21 MB each. It predicts 3.4 s, and two runs took 22.5 and 22.7 s with 6.6 copies; 15% of the peers' bytes left a rack. Four fifths of
 the bytes requested from the proxy belonged to fetches whose wait for a grant had timed out. Such speculative fetches now go one at a time, the timeout grows twice as fast with the storm, and
 a failed claim no longer resets it. Two more runs took 8.2 and 21.1 s, so this is not solved. The likely cause is packet loss, which the simulation lacks: that link's queue holds
-about two of the tunnel's packets, for 500 connections.
+about two of the tunnel's packets, for 500 connections. [saturated-links.md](saturated-links.md) has the cause and the changes.
 
 ## Failures and wrong guesses
 

@@ -44,6 +44,19 @@ def test_peers_cannot_read_a_purged_block(running_cluster):
     assert fetch_block(address, CONTENT) == b""
 
 
+def test_peers_can_read_the_root_catalog_of_a_repository_with_a_purge(running_cluster):
+    """A new mount downloads it before it knows of the purge."""
+    cluster, address = running_cluster, f"127.0.0.1:{find_free_port()}"
+    cluster.publish({"file": CONTENT}, "secret")
+    purge(cluster, "secret/file")
+    mount = cluster.start_mount("--peer-listen", address)
+    mount.wait_for_revision(get_status(cluster.origin)["revision"])
+    manifest = (cluster.origin.directory / "manifest").read_text()
+    root_hash = re.search(r"^root (\w+)", manifest, re.MULTILINE)[1]
+    root = (cluster.origin.directory / "objects" / root_hash[:2] / root_hash[2:]).read_bytes()
+    assert fetch_block(address, root) == root
+
+
 @pytest.fixture
 def lagging_site(cluster):
     """A mount with peer exchange, one of whose sources will never apply a purge."""

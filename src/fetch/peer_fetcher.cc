@@ -70,11 +70,11 @@ class PeerFetcher final : public Fetcher {
 
 Status AddPeerExchange(std::unique_ptr<Fetcher>& fetcher, const PeerOptions& options,
                        DiskCache* cache, PurgeRevisionGetter get_purge_revision,
-                       PurgePredicate may_be_purged) {
+                       PurgePredicate may_be_purged, RootPredicate is_adopted_root) {
   if (!options.listen_address || fetcher->sources().proxy_count() == 0) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(
-      auto server,
-      PeerServer::Start(options, cache, std::move(get_purge_revision), std::move(may_be_purged)));
+  ZENITH_ASSIGN_OR_RETURN(auto server,
+                          PeerServer::Start(options, cache, std::move(get_purge_revision),
+                                            std::move(may_be_purged), std::move(is_adopted_root)));
   const auto refuse_redirect = [](const Url&) {
     return PermissionDeniedError("a peer must not redirect");
   };

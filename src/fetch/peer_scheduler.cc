@@ -110,7 +110,10 @@ void PeerScheduler::HandleStall(ScheduledFetch& fetch, MonotonicTime now) {
   fetch.lacks_holder = false;
 }
 
-bool PeerScheduler::IsBelowRequestLimit(const ScheduledFetch& fetch, size_t claimed_count) {
+bool PeerScheduler::IsBelowRequestLimit(const ScheduledFetch& fetch, size_t claimed_count,
+                                        MonotonicTime now) {
+  // A reader must not wait out the WAN misses or the timeouts of other requests.
+  if (fetch.is_demand && now - fetch.start_time >= kMinClaimWaitTimeout) return true;
   return policy_.proxy_load().request_count() + claimed_count <
          (fetch.is_demand ? 2 : 1) * claims_.GetRequestLimit();
 }
@@ -151,9 +154,9 @@ void PeerScheduler::AssignFetch(const ScheduledFetchPointer& fetch, Pass& pass) 
   if (choice.source == PeerPolicy::Source::kQueue || IsRequestedFromProxies(*fetch) ||
       fetch->failure_time)
     return;
-  if (pass.needs_grants && !(fetch->is_demand && claims_.IsIdle(pass.now)))
+  if (pass.needs_grants && !IsExemptFromGrants(*fetch, pass.now))
     return RequestWithGrant(fetch, pass);
-  if (!IsBelowRequestLimit(*fetch, 0)) return;
+  if (!IsBelowRequestLimit(*fetch, 0, pass.now)) return;
   if (is_urgent || !pass.has_proxy_window || policy_.proxy_load().HasRoom())
     RequestFromProxies(fetch, fetch->missing_blocks, pass);
 }
@@ -188,13 +191,20 @@ bool PeerScheduler::WithdrawExcessRequest(const ScheduledFetchPointer& fetch, co
   return true;
 }
 
+// A peer may be unable to send what it lists, such as the key list, which is in no cache. A reader
+// waits for further holders only if the proxies are saturated.
+bool PeerScheduler::IsExemptFromGrants(const ScheduledFetch& fetch, MonotonicTime now) const {
+  return fetch.is_demand &&
+         (claims_.IsIdle(now) || (fetch.refusal_time && !claims_.AreProxiesSaturated(now)));
+}
+
 // Only the oldest fetches are claimed. All workers then compete for the same few blocks, which
 // keeps the proxies' queue short. A demand fetch is claimed wherever it is.
 bool PeerScheduler::MayClaim(ScheduledFetch& fetch, const Pass& pass) {
   if (!fetch.is_demand && !pass.IsInClaimWindow(fetch)) return false;
   // Each shared block is granted once, which already bounds the site's requests.
   if (!claims_.HasDuplicates(pass.now) && !fetch.wait_time &&
-      !IsBelowRequestLimit(fetch, pass.waiting_fetches.size()))
+      !IsBelowRequestLimit(fetch, pass.waiting_fetches.size(), pass.now))
     return false;
   // A holder that is late or has refused gets some time, rather than saturated proxies a duplicate.
   if (!claims_.AreProxiesSaturated(pass.now) || !IsListedByPeer(fetch)) return true;

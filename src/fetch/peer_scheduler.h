@@ -66,7 +66,8 @@ class PeerScheduler {
 
   Pass BeginPass(MonotonicTime now);
   void HandleStall(ScheduledFetch& fetch, MonotonicTime now);
-  bool IsBelowRequestLimit(const ScheduledFetch& fetch, size_t claimed_count);
+  bool IsBelowRequestLimit(const ScheduledFetch& fetch, size_t claimed_count, MonotonicTime now);
+  bool IsExemptFromGrants(const ScheduledFetch& fetch, MonotonicTime now) const;
   bool MayClaim(ScheduledFetch& fetch, const Pass& pass);
   bool IsListedByPeer(const ScheduledFetch& fetch) const;
   bool MayPeerDeliver(const ScheduledFetch& fetch) const;

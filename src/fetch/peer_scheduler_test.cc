@@ -172,6 +172,23 @@ TEST_F(PeerSchedulerTest, OnlyTheFirstMissAfterAPausePrecedesTheAssignment) {
   }
 }
 
+class RefusedReadTest : public PeerSchedulerTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(RefusedReadTest, NeedsAGrantOnlyAtSaturatedProxies) {
+  peer_behavior_ = PeerBehavior::kSendsNothing;
+  SetAssignment(Assignment{.is_direct = false, .window_bytes = GetParam()});
+  AddFetch();
+  RunFor(2ms);
+  SetAssignment(std::nullopt);
+  IntroducePeer();
+  AddFetch();
+  RunFor(kRequiredDelay / 2);
+  EXPECT_EQ(proxy_requests_.size(), GetParam() == kMaxGrantWindowBytes ? 2 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Windows, RefusedReadTest,
+                         testing::Values(kMinGrantWindowBytes, kMaxGrantWindowBytes));
+
 TEST_F(PeerSchedulerTest, ASilentTrackerDelaysFetchesOnlyByTheWaitTimeout) {
   SetAssignment(std::nullopt);
   AddFetch(/*is_demand=*/false);
@@ -185,8 +202,10 @@ TEST_F(PeerSchedulerTest, TheWorkersOfASiteShareABoundedNumberOfProxyRequests) {
   RunFor(2 * kMaxPeerQueueTime);
   EXPECT_EQ(proxy_requests_.size(), kMinProxyRequestLimit);
   for (int count = 0; count < 100; ++count) AddFetch();
-  RunFor(2 * kMaxPeerQueueTime);
+  RunFor(kMinClaimWaitTimeout);
   EXPECT_EQ(proxy_requests_.size(), 2 * kMinProxyRequestLimit);
+  RunFor(1ms);
+  EXPECT_EQ(proxy_requests_.size(), 100 + kMinProxyRequestLimit);
 }
 
 TEST_F(PeerSchedulerTest, SpeculationBeyondTheGrantWindowIsWithdrawnWhenAStormBegins) {

@@ -24,9 +24,10 @@ HttpResponse MakeLimitResponse() {
 StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& options,
                                                         DiskCache* cache,
                                                         PurgeRevisionGetter get_purge_revision,
-                                                        PurgePredicate may_be_purged) {
+                                                        PurgePredicate may_be_purged,
+                                                        RootPredicate is_adopted_root) {
   auto server = std::make_unique<PeerServer>(options, cache, std::move(get_purge_revision),
-                                             std::move(may_be_purged));
+                                             std::move(may_be_purged), std::move(is_adopted_root));
   ZENITH_ASSIGN_OR_RETURN(
       server->server_,
       HttpServer::Start({.listen_address = options.listen_address.value_or(HostPort()),
@@ -43,10 +44,12 @@ StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const PeerOptions& optio
 }
 
 PeerServer::PeerServer(const PeerOptions& options, DiskCache* cache,
-                       PurgeRevisionGetter get_purge_revision, PurgePredicate may_be_purged)
+                       PurgeRevisionGetter get_purge_revision, PurgePredicate may_be_purged,
+                       RootPredicate is_adopted_root)
     : cache_(*cache),
       get_purge_revision_(std::move(get_purge_revision)),
       may_be_purged_(std::move(may_be_purged)),
+      is_adopted_root_(std::move(is_adopted_root)),
       max_buffered_bytes_(options.buffer_bytes),
       upload_bytes_per_second_(static_cast<double>(options.upload_bytes_per_second)),
       recent_blocks_(options.buffer_bytes * 3 / 4) {}
@@ -84,6 +87,7 @@ bool PeerServer::TakeUpload(const Hash& block, bool is_required) {
   }
   const Offer offer = *found;
   lock.unlock();
+  if (is_adopted_root_ && is_adopted_root_(block)) return true;
   return offer.purge_revision == purge_revision &&
          GetMonotonicTime() - offer.download_time <= InventoryLog::kEntryLifetime &&
          !(may_be_purged_ && may_be_purged_(offer.object));

@@ -21,15 +21,17 @@ namespace zenith {
 //
 // The cache may hold purged content, and a purge list does not name its blocks. So only recent
 // downloads are served, and none that began before the last adopted purge. Nor is any from a purged
-// pack, as when a block was fetched again because the cache disk failed to return it. Thread-safe.
+// pack, as when a block was fetched again because the cache disk failed to return it. The adopted
+// root catalog is served although its download has preceded the adoption. Thread-safe.
 class PeerServer {
  public:
   static StatusOr<std::unique_ptr<PeerServer>> Start(const PeerOptions& options, DiskCache* cache,
                                                      PurgeRevisionGetter get_purge_revision,
-                                                     PurgePredicate may_be_purged = nullptr);
+                                                     PurgePredicate may_be_purged = nullptr,
+                                                     RootPredicate is_adopted_root = nullptr);
 
   PeerServer(const PeerOptions& options, DiskCache* cache, PurgeRevisionGetter get_purge_revision,
-             PurgePredicate may_be_purged);
+             PurgePredicate may_be_purged, RootPredicate is_adopted_root);
   ~PeerServer();
 
   // Ends all uploads. Idempotent.
@@ -76,6 +78,7 @@ class PeerServer {
   DiskCache& cache_;
   const PurgeRevisionGetter get_purge_revision_;
   const PurgePredicate may_be_purged_;
+  const RootPredicate is_adopted_root_;
   const uint64_t max_buffered_bytes_;
   const double upload_bytes_per_second_;
   std::atomic<uint64_t> buffered_bytes_{0};  // In responses that are not fully sent.

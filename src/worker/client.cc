@@ -62,6 +62,10 @@ class ClientImpl final : public Client {
     const auto adopted = tracker_.GetManifest();
     return adopted != nullptr ? adopted->manifest.purge_revision : 0;
   }
+  bool IsAdoptedRoot(const Hash& object) const {
+    const auto adopted = tracker_.GetManifest();
+    return adopted != nullptr && adopted->manifest.root.hash == object;
+  }
   bool MayBePurged(const Hash& object) const { return catalogs_.MayBePurged(object); }
 
   uint64_t GetFormatVersion() const override {
@@ -270,8 +274,11 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   const auto may_be_purged = [opened_client](const Hash& object) {
     return *opened_client == nullptr || opened_client->load()->MayBePurged(object);
   };
-  if (const Status status =
-          AddPeerExchange(fetcher, options.peers, disk.get(), get_purge_revision, may_be_purged);
+  const auto is_adopted_root = [opened_client](const Hash& object) {
+    return *opened_client != nullptr && opened_client->load()->IsAdoptedRoot(object);
+  };
+  if (const Status status = AddPeerExchange(fetcher, options.peers, disk.get(), get_purge_revision,
+                                            may_be_purged, is_adopted_root);
       !status.ok()) {
     // The address may be absent, as while its link is down, and running jobs need the mount.
     if (!options.start_from_record) return status;
