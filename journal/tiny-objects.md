@@ -12,3 +12,7 @@ for a connection that had left slow start, which an object of one initial conges
 | Merge tiny packs at a later publish | Not built. It rewrites content that caches hold, and helps no existing repository. |
 | One request for many objects | Not built. A static server cannot answer it. |
 | **An object of up to 12 KiB reserves 128 KiB, and does not wait for a warm connection** | Chosen: 1.7 and 2.0 s, and 6.4 s in a third run, at a load of 140 on 32 cores. A proxy may now hold 128 connections to a replica for such objects. |
+
+On an idle machine a Python reader still took 2.6 to 3.1 s, and the mount used 6 CPU s. Each first read listed the packs of all 1,000 neighbours again, and searched
+that list for each of them. It is now a set, and the read of a predicted tiny pack starts no search. That took the mount to 0.3 CPU s, and the reader to 1.5 to 1.8 s in
+three runs at a load of about 90.

@@ -25,6 +25,7 @@ std::vector<BlockRef> ListNeighbours(const TreeReader& reader, const ReadEvent& 
   const std::string_view kind = GetFileExtension(event.file->name);
   std::vector<BlockRef> blocks;
   absl::flat_hash_set<Hash> passed_packs;
+  absl::flat_hash_set<Hash> listed_packs = {event.new_packs.front().hash};
   uint64_t passed_bytes = 0;
   const auto visit = [&](const Entry& file) {
     const bool is_same_kind = GetFileExtension(file.name) == kind && !IsLargeElfFile(file);
@@ -34,10 +35,7 @@ std::vector<BlockRef> ListNeighbours(const TreeReader& reader, const ReadEvent& 
     }
     for (const BlockRef& block : ListRangeBlocks(reader, file, 0, kBackwardFileBytes)) {
       if (passed_packs.insert(block.pack.hash).second) passed_bytes += block.pack.size;
-      if (is_same_kind && block.pack != event.new_packs.front() &&
-          std::ranges::count(blocks, block.pack, &BlockRef::pack) == 0) {
-        blocks.push_back(block);
-      }
+      if (is_same_kind && listed_packs.insert(block.pack.hash).second) blocks.push_back(block);
     }
     return passed_bytes < reach_bytes;
   };
@@ -67,6 +65,8 @@ std::vector<BlockRef> PredictNearbyPacks(const TreeReader& reader, const ReadEve
       IsLargeElfFile(*event.file)) {
     return {};
   }
+  // A tiny pack hardly moves the window, which may hold thousands of them.
+  if (!event.is_unpredicted && event.new_packs.front().size < kMaxTinyPackBytes) return {};
   uint64_t window_bytes = kMinPackWindowBytes;
   std::multimap<uint64_t, BlockRef> blocks_by_distance;
   for (const WalkDirection direction : {WalkDirection::kForward, WalkDirection::kBackward}) {

@@ -48,6 +48,7 @@ inline constexpr uint64_t kBackwardFileBytes = 32 * kMiB;
 // read. The far walk may wait for catalogs, which must not delay the near packs.
 inline constexpr uint64_t kMinPackWindowBytes = 4 * kMiB;
 inline constexpr std::array kPackReachBytes = {24 * kMiB, 96 * kMiB};
+inline constexpr uint64_t kMaxTinyPackBytes = 12 * kKiB;
 inline constexpr size_t kMaxNeighbourEntries = 20'000;
 
 // This much of a library's end, and twice as much of its start, is requested a round trip before
