@@ -599,6 +599,8 @@ def test_node_without_its_proxy_runs_the_tasks_but_shows_no_other_revision(nodes
     assert second.run(READ) == "one"
     proxy.send_signal(signal_number)
     try:
+        # A publish asks every running proxy for its status.
+        wait_until(lambda: proxy.is_paused or not proxy.is_running())
         first.wait_for_revision(first.cluster.publish({"file": "two\n"}, "/app")["revision"])
         job = f"$AS_USER srun --quiet -N2 sh -c '{READ} || true' 2>errors"
         assert login.run(job) == "two"
