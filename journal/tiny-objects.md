@@ -16,3 +16,4 @@ for a connection that had left slow start, which an object of one initial conges
 On an idle machine a Python reader still took 2.6 to 3.1 s, and the mount used 6 CPU s. Each first read listed the packs of all 1,000 neighbours again, and searched
 that list for each of them. It is now a set, and the read of a predicted tiny pack starts no search. That took the mount to 0.3 CPU s, and the reader to 1.5 to 1.8 s in
 three runs at a load of about 90.
+With `grep -r` at loads of 200 to 260, six runs took 1.5 to 6.3 s, so the limit of 2 s is not confirmed. Each file is still a serial fetch from the proxy.
