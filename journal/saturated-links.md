@@ -91,3 +91,19 @@ root catalog, which a mount downloads before it knows of the purge. The adopted 
 The mounts then took 0.10 and 0.07 s, and mounts and proxy together 6.25 and 6.14 CPU s. **The median start was still 0.90 against 0.75 s,** with p99 from 0.5 to 2.6 and from
 0.4 to 1.3 s on a loaded machine, so it is not shown that peers cost nothing. In that benchmark the workers of the preceding cold run are still mounted, the site counts as
 loaded, and peers send nearly all bytes. The next thing to try is to let fast responses to grantees raise the number of direct workers, and to keep direct workers at the proxies.
+
+## A cold site
+
+On separate machines, eight workers without history at a cold site took 41 s at 70320816 and 26 s at f5b528cb, in one run each. The suspicion was that the window takes
+the WAN's latency for saturation. On one loaded machine, with eight workers of 500 MB and the variants running simultaneously, I could not show that:
+
+| Variant | p99 of each run, s |
+|---|---|
+| Before these changes | 9.3, 11.4, 7.2 |
+| With them | 13.8, 11.4, 6.3 |
+| And with [partial packs](partial-packs.md) | 11.9, 10.4, 8.0 |
+| That, but any miss selects the WAN's window | 12.4, 10.2, 7.6 |
+
+A window that never shrinks had medians of 21.3 and 14.1 s beside 21.4 and 13.2. The noise exceeds 30%, so a smaller loss is not excluded, and the cause is open.
+
+With partial packs, 24 workers behind two proxies on one link of 100 Mbit/s took 2.6 s, 3.6 s with a proxy killed and 4.4 s with a fifth of them killed, in single runs.
