@@ -39,6 +39,13 @@ between its preloading and its use.
 A second variant that the site had run was as slow as an unseen one, which the benchmark had hidden by measuring only the first. Its report had inferred the
 listings of other traces, so the origin took it for a scan and removed its absent names.
 
+## A million files
+
+`bench/run successor --pair synthetic --files 1000000 --mean-file-size 3000`, seen, in one run at a load of 70 to 150, with the trees and caches in tmpfs. The job ended
+after 175 s (10 on local disk), and the mount used 128 CPU s and 693 MB. The times mean little, but the counts show that its two inherited traces hardly helped: it waited
+for all 249,893 absent names, for 30,835 listings and for the first read of 1,513 packages. The cause was not examined. Candidates are a truncation of the report at 8 MiB,
+the origin's rule for scans, and watches that are forgotten before their files are read.
+
 ## No gain
 
 One run each of the unseen job, against 10.6 s. All results lay between 9.5 and 12.1 s, and rose with the run's CPU time, which suggests noise from the host.
