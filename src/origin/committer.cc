@@ -53,7 +53,8 @@ Status Committer::CommitEmptyRevision() {
 }
 
 StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeRequest& request,
-                                       StoredCopies copies, const std::stop_token& stop_token) {
+                                       StoredCopies copies, UploadFilter& upload_filter,
+                                       const std::stop_token& stop_token) {
   const auto load_object = [&](const ObjectRef& object) {
     return stop_token.stop_requested() ? UnavailableError("the origin is stopping")
                                        : LoadObject(object);
@@ -64,6 +65,7 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
   if (request.dry_run) return builder.Prepare(repository_.GetHead()->manifest, stop_token);
   const uint64_t lost_object_count = objects.GetLostObjectCount();
   for (int round = 0; round < kPurgeRoundCount; ++round) {
+    if (round == kPurgeRoundCount - 1) upload_filter.BeginPurge(request.fingerprints);
     ZENITH_RETURN_IF_ERROR(builder.Prepare(repository_.GetHead()->manifest, stop_token).status());
     ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
   }

@@ -11,6 +11,7 @@
 #include "origin/commit_history.h"
 #include "origin/head_age_clock.h"
 #include "origin/purge/purge_builder.h"
+#include "origin/purge/upload_filter.h"
 #include "origin/replication.h"
 #include "origin/signing_keys.h"
 
@@ -51,7 +52,8 @@ class Committer {
   // Commits one revision that takes the content out of all retained ones, unless it is in none and
   // in no pack. `signer` is authorized. Other commits wait only for its last step.
   StatusOr<PurgeReport> Purge(const PublicKey& signer, const PurgeRequest& request,
-                              StoredCopies copies, const std::stop_token& stop_token);
+                              StoredCopies copies, UploadFilter& upload_filter,
+                              const std::stop_token& stop_token);
 
   HeadAgeClock& head_age_clock() { return head_age_clock_; }
 

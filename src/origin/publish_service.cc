@@ -108,6 +108,7 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
     ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, path));
   Repository& repository = dependencies_.repository;
   std::unique_ptr<TreeVerifier> verifier = MakeVerifier();
+  const auto purge_interval = upload_filter_.GetCurrentInterval();
   std::shared_ptr<const RepositoryHead> head;
   {
     // A publisher reads and reuses the base revision, which may expire before the commit.
@@ -122,7 +123,7 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
       sessions_.AddSession(
           {"", request.signer, message.publish_id, message.dry_run, std::move(verifier),
            head->manifest.purge_revision, head->manifest.revision,
-           std::make_unique<UploadCopier>(&dependencies_.copy_targets)},
+           std::make_unique<UploadCopier>(&dependencies_.copy_targets), purge_interval},
           request.request.session_id, GetMonotonicTime()));
   return EncodeMessage(BeginReply{session->id, head->text});
 }
@@ -185,8 +186,12 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
       ZENITH_RETURN_IF_ERROR(purge_conflict);
       dependencies_.repository.RequestPurgeSweep();
     }
-    ZENITH_RETURN_IF_ERROR(session.verifier->StoreObject(
-        object.ref, object.bytes, object.kind == UploadObject::Kind::kCatalog));
+    const auto store_object = [&] {
+      return session.verifier->StoreObject(object.ref, object.bytes,
+                                           object.kind == UploadObject::Kind::kCatalog);
+    };
+    ZENITH_RETURN_IF_ERROR(
+        upload_filter_.StoreUnlessPurged(*session.purge_interval, object.bytes, store_object));
     session.copier->AddObject(object.ref);
   }
   uploaded_bytes.Increment(static_cast<double>(total_bytes));
@@ -302,8 +307,10 @@ StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_
   for (const Hash& hash : request.content_hashes) {
     std::ranges::copy(storage_.index.FindExtents(hash), back_inserter(copies.extents));
   }
-  ZENITH_ASSIGN_OR_RETURN(PurgeReport report, dependencies_.committer.Purge(
-                                                  signer, request, std::move(copies), stop_token));
+  StatusOr<PurgeReport> result =
+      dependencies_.committer.Purge(signer, request, std::move(copies), upload_filter_, stop_token);
+  upload_filter_.EndPurge();
+  ZENITH_ASSIGN_OR_RETURN(PurgeReport report, std::move(result));
   const Manifest manifest = dependencies_.repository.GetHead()->manifest;
   report.origin_revision = manifest.revision;
   if (!request.dry_run) RebuildIndex(storage_, manifest.revision_index, stop_token);

@@ -61,6 +61,7 @@ class PublishService {
   const TreeReader reader_;
   const ContentStorage storage_;
   ThreadPool file_threads_;
+  UploadFilter upload_filter_;
   SessionTable sessions_;
 
   // The first queries wait for the index to catch up, unless that takes long.

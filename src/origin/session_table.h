@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "format/publish_messages.h"
 #include "format/publish_request.h"
+#include "origin/purge/upload_filter.h"
 #include "origin/tree_verifier.h"
 #include "origin/upload_copier.h"
 
@@ -26,6 +27,7 @@ struct PublishSession {
   uint64_t purge_revision = 0;  // Of the manifest at which the session began.
   uint64_t start_revision = 0;  // Likewise.
   std::unique_ptr<UploadCopier> copier;
+  std::shared_ptr<const UploadFilter::Interval> purge_interval;
 };
 
 // A session id is random and lives in memory only, so a recorded request is worthless in any other

@@ -125,6 +125,18 @@ TEST_F(PurgeTest, AnOverlappingPublishFailsOnlyIfItUsesAPurgedPack) {
   EXPECT_EQ(ReadTree().value(), (Files{{"/a/kept", "kept"}, {"/b/file", "1"}}));
 }
 
+TEST_F(PurgeTest, OnlyAnOverlappingPublishCannotUploadTheContentInAnotherPack) {
+  ASSERT_OK(PublishRelease("secret"));
+  const auto stale_client = Begin({.paths = {{"b"}}});
+  ASSERT_OK(Purge("secret"));
+  ASSERT_OK(Purge("another"));
+  TestUpload upload;
+  upload.AddFile("copy", {"moved secret"});
+  EXPECT_THAT(stale_client->Upload(upload.objects()), HasError(StatusCode::kAborted, "purge"));
+  EXPECT_FALSE(std::filesystem::exists(GetObjectFilePath(ComputeHash("moved secret"))));
+  EXPECT_OK(Begin({.paths = {{"b"}}})->Upload(upload.objects()));
+}
+
 TEST_F(PurgeTest, AnOverlappingPublishCannotReuseAnExpiredCatalogOfAPurgedPack) {
   const std::string first_root_path = GetObjectFilePath(ReadManifest().root.hash);
   TestUpload upload;
