@@ -12,6 +12,10 @@ machines' cores. The history, of eight workers, lacks the rarest of four variant
 | f5b528cb | 20 s, 8 workers, no history | 26.0 | 32.2 | 53 | 0.4.0 took 53.0 and 67.8 s |
 | f5b528cb | 60 s | 13.7 | 35.3 | 54 | The slowest job had 184 s of steal time, and the next 98 s. The bound's p99 was 8.3 s. |
 | f5b528cb | 1 s | About 19 | About 37 | | Read from the mounts' counters, because the run was ended before it wrote its results |
+| 70320816, on other machines | 20 s, 8 workers, no history | 40.7 | 48.8 | 55 | Slower; the [peer rules](saturated-links.md#a-cold-site) were not shown to be the cause |
+| 70320816 | 60 s | 10.8 | 33.2 | 40 | 5.3 times the bound of 6.3 s, which only 20 machines measured |
+| 70320816 | 1 s | 19.6 | 36.2 | 49 | 5.8 times the bound. The slowest job had 185 s of steal time. |
+| 70320816 | 4 s, one proxy killed after 2 s | 30.2 | 44.5 | 50 | 268 MB on the WAN, against 273 without a fault. No control with that window. |
 
 **The gains on one machine did not carry over.** That benchmark runs one job at a time, and hid three costs:
 
@@ -19,4 +23,7 @@ machines' cores. The history, of eight workers, lacks the rarest of four variant
 - Once live traces of other variants existed, a seen variant preloaded their absent names too, and its misses rose from about 50 to up to 650.
 - Jobs of the unseen variant stored up to 6.3 GB of pages for a release of 3.7 GB.
 
-One machine that was too slow to measure its bound held a barrier for 400 s, which cost the other planned storms.
+With 70320816, the most common variants make 100,000 requests again, and late arrivals without steal time take 6 to 9 s. But **no push had begun when the storms started,** 15 s after
+the publish, so the early jobs waited for the WAN. With f5b528cb the proxies had 274 of 311 MB by then. The variant without history, and one other, still make 180,000 requests.
+
+In the first series, one machine that was too slow to measure its bound held a barrier for 400 s, which cost the other planned storms.

@@ -40,43 +40,58 @@ Zenith proxy's WAN bytes (2 to 3.5), and under 25% of pushed bytes unused (22 to
 
 ## The targets of 0.5.0
 
-The linked entries have the methods. Unless stated, a result is the median of three runs.
+The linked entries have the methods. "Loaded" means a shared machine, so that only counts and large differences hold. No figure is from the final commit.
 
 | Met | Result |
 |---|---|
 | The bound on waste in every run | [Also without a Zenith proxy](watched-reads.md) |
-| LAN bytes with the predecessor, if that has start packs: 5, 4 and 35 MB | [3.8, 3.1 and 33.3](deltas.md) for SciPy at a new prefix, a PyTorch rebuild and a ROOT patch release |
-| A cold worker after 30 releases with deltas, within 1.1 times | Bytes 0.97, time 1.07 (loaded machine, seven runs) |
-| A small publish behind a large one within 2 s | [0.33 to 0.76 s instead of 24](upload-copies.md), behind 306 MB on a loaded machine. Not measured at 100 million files. |
-| A cleanly stopped replica votes within 5 s | [0.2 s at 8 million files](clean-stop.md), in one run. It still needs one `stat` per object. |
-| 32 simultaneous workers behind a saturated proxy: twice a lone worker, 1.5 copies | [1.4 times and 1.17 copies](block-claims.md), on a loaded machine |
-| A proxy is killed or paused: 2 s more, 1.1 times the WAN bytes | [0.2 and 1.3 s, and no further bytes](siblings.md), for 12 workers of 78 MB |
+| LAN bytes with the predecessor, if that has start packs: 5, 4 and 35 MB | [3.8, 3.1 and 33.3](deltas.md) for SciPy at a new prefix, a PyTorch rebuild and a ROOT patch release. ROOT needs 31 after a first release too. |
+| A publish with deltas within 1.5 times | 1.0 to 1.3, but 1.55 for SciPy's patch releases at 100 ms from the origin |
+| WAN bytes with the predecessor: 7.5, 6 and 52 MB | [3.3, 4.7 and 37](partial-packs.md) for those three pairs, in single runs |
+| A small publish behind a large one within 2 s | [0.33 to 0.76 s instead of 24](upload-copies.md), behind 306 MB, loaded |
+| A purge holds the commit lock for under 2 s | [Publishes took at most 0.2 s](purge.md#outside-the-commit-lock) at 5 million files, loaded |
+| Publishing resumes within 30 s of the origin's loss | 20 to 21 s at 3 million files, in one run each, loaded |
+| `rm` in 300 MB; at most 1.5 times the live bytes after compaction | 162 MB at 2 million files; 11 MiB for 10 |
+| A cleanly stopped replica votes within 5 s | [0.2 s at 8 million files](clean-stop.md), in one run |
+| 32 or 80 simultaneous workers behind a saturated proxy: twice a lone worker, 1.5 copies | [1.4 times and 1.17 copies](block-claims.md); [1.5 and 1.35](saturated-links.md); loaded |
+| A proxy is killed: 1.1 times the WAN bytes | [No further bytes](separate-machines.md) on 40 machines |
+| A fifth of the workers are paused: 2 s more | [Nothing more](saturated-links.md#separate-machines) for 2,016 mounts, in one run |
 | At most 20% of the peers' bytes leave a rack | 13 to 15% with two racks |
 | The last of 120 proxies has a push within 1.3 times the links' bound | [1.16 to 1.25](replica-balancing.md), or 2.1 to 2.5 with one overloaded replica |
-| `zenith exec` adds at most 0.2 s | [For a small job](pilot-jobs.md). A job of 1.5 GB took 0.1 to 1.8 s longer, on a loaded machine. |
+| `zenith exec` adds at most 0.2 s | [For a small job](pilot-jobs.md). A job of 1.5 GB took 0.1 to 1.8 s longer, loaded. |
+| Absent names and `isatty` under a fifth of an unseen start | [13%](real-programs.md#a-long-search-path) by the medians, and 25% in one run |
 
 The missed ones:
 
 | Target | Result | Bottleneck |
 |---|---|---|
-| 190,000 files that the site ran: 1.8 times local disk, 12 CPU s, 300 MB | [2.2 times, 20 CPU s, 342 MB](bulk-subtrees.md) | The kernel's inodes and pages, zstd, and 47,500 preloaded absent names |
-| The same, unseen, reading 80% of the release: 3 times; under half of it: 4 times | 5.2 and 8.0 times | Absent names that no trace holds, and the packages that a job enters before the bound on waste lets them be loaded |
-| The same without history at a cold site: twice the WAN's time | 2.6 times | The job advances little until the WAN has finished |
-| LAN bytes of 1.4 times the touched pages | [2.2 and 2.9](exact-sampling.md) for SciPy and PyTorch, in single runs | Whole blocks without a repack, and read-ahead around exact ranges. Sampling caused more misses, and was not adopted. |
-| `worker/prefetch` and `trace` no larger | 6,504 lines against 5,194, and 4,820 against 4,484 | Real programs are tuned on the older predictors. Inheritance is still per file. |
-| 18 MB of LAN bytes for SciPy's patch releases; all four pairs after a first release | [30.3](deltas.md); and 33 to 51 MB | Recompiled code, and traces that name whole chunks. Keeping a first release's layout costs a cold worker 27%. |
-| A publish with deltas within 1.5 times | 1.7 for SciPy's patch releases, and 1.1 to 1.44 otherwise | The predecessor's download does not overlap the matching |
-| A site's WAN bytes within 1.5 times its need | Pushes of 34 to 97 MB with the predecessor | Proxies cache whole packs, and untraced files have no deltas |
-| 300 scattered files in half the time, with 15 MB on the LAN | [0.8 of the time](early-ranges.md). The LAN bytes are unchanged. | Serial round trips |
-| Up to 5,000 simultaneous mounts within 3 times a lone worker | [80 real mounts took 2.2 and 5.7 times](block-claims.md), in two runs. The simulation gives 0.9 for that case, so its 1.6 for 5,000 is not trusted. | Waits for grants time out. Packet loss is suspected, and is not simulated. |
-| Peers cost nothing at an idle proxy | 6 to 12% slower, with overlapping ranges | Not examined |
-| An unseen variant that arrives 3 s after its first job, within 1.2 times a seen one | [1.55](live-traces.md) | A follower cannot overtake the first job |
-| An export at the link's rate | [51 to 66 s for a SquashFS image of 1.5 GB](exports.md), on a loaded machine | Probably gzip |
-| `.ci/run` in 15 minutes on 32 cores | 16 minutes with a warm ccache, and over 25 with a cold one | clang-tidy and then the fuzzers take 8 minutes, and the tests of real time 5.5. [Unity builds](ci-determinism.md) were not built. |
+| 40 machines and 190,000 files: 1.5 times the bound within 60 s, 2.5 within 1 s | [5.3 and 5.8](separate-machines.md), in one run each; 0.4.0 had 5.2 and 6.7 | A late push, the unseen variant, 100,000 to 180,000 requests of the preloader, untouched memory, and steal time |
+| 190,000 files that the site ran: 1.8 times local disk, 12 CPU s, 300 MB | [2.0 times, 20 CPU s, 340 MB](dense-jobs.md), in one run | The kernel's inodes and pages, zstd, and six threads that hand work to each other |
+| The same, unseen, reading 80% of the release: 3 times; under half of it: 4 times | 5.8 and 8.0 times | Absent names that no trace holds, and the packages that a job enters before the bound on waste lets them be loaded |
+| The same without history at a cold site: twice the WAN's time | 2.4 times for one worker, loaded. Eight machines took 3.7 times, and 2.4 with f5b528cb. | The job advances little until the WAN has finished. The regression's cause is open. |
+| A million files | [17 times local disk and 693 MB](dense-jobs.md#a-million-files), loaded | Its traces hardly helped; not examined |
+| Real programs within 1.2 times local disk, and ROOT 1.8 | [1.2 to 2.0, and 3.9](real-programs.md). ROOT is a fifth slower than with 0.4.0, and PyTorch was too. | The exact bound on waste, since mapped files prove their use only by requests |
+| LAN bytes of 1.4 times the touched pages | 2.8 for SciPy, and 2.1 after a repack | It needs exact pages and a new layout. [Sampling](exact-sampling.md) caused more misses. |
+| `worker/prefetch` and `trace` no larger | About 6,700 lines against 5,194, and 4,840 against 4,484 | [Nearly every predictor has a measured gain](real-programs.md#no-predictor-could-be-deleted) |
+| 18 MB of LAN bytes for SciPy's patch releases; 5 and 4 MB after a first release | [28; 7 and 7](deltas.md) | Recompiled code, and traces that name whole chunks. The cold worker's limit forces a rewrite of the sparsest blocks. |
+| A cold worker with deltas within 1.1 times | 1.14 at 190,000 files, with overlapping ranges; 1.07 after 30 generated releases | Not profiled |
+| WAN bytes: 27 MB for SciPy's patch releases, and 1.5 times the need at a cold site | [37; 1.1 to 1.63](partial-packs.md) | The worker's own 28 MB; whole packs before the trace arrives |
+| A job 1 s after a patch release within 1.25 times one after 15 s | Not shown: only single, loaded runs | |
+| 300 scattered files in half the time, with 15 MB on the LAN | [16 and 19 MB, and 0.6 and 0.9 of the time](partial-packs.md#scattered-files), loaded | Serial round trips |
+| Up to 5,000 simultaneous mounts within 3 times a lone worker | [2,016 took 1.6 times, but 3.9 times the links' bound](saturated-links.md#separate-machines). 5,000 were not run. | The lone worker got only one proxy's rate |
+| A proxy is lost: 2 s more | About 10 s more at the median, on 40 machines and for 2,016 mounts | Half of the links' capacity in the second case; the first has no control |
+| Peers cost nothing at an idle proxy | 0.90 against 0.75 s, with overlapping ranges | Peers send bytes that the proxy could |
+| An unseen variant that arrives 3 s after its first job, within 1.2 times a seen one | [1.52](live-traces.md) | A follower cannot overtake the first job |
+| A one-file publish within 2 s during every operation, at 100 million files | At 3 million: 2.5 s during ten imports and 5.9 s during a purge, loaded. 100 million were not run. | Not isolated |
+| `cp --force` independent of its subtree; trace index updates in proportion to the change | Not built | New directory mtimes need the trees' difference |
+| An export at the link's rate | [27 to 47 s for a SquashFS image of 1.5 GB](exports.md), loaded | Probably gzip |
+| `.ci/run` in 15 minutes on 32 cores | Over 20 minutes | clang-tidy, two sanitizer builds and the tests of real time. [Unity builds](ci-determinism.md) were not built. |
+
+Not measured: 20,000 files, and a worker whose other cores are busy.
 
 ## Not tried
 
-- Caching blocks instead of packs at a proxy, and deltas for untraced files.
-- Loading a package at its `LOOKUP`, and storing a slice's directories as their blocks arrive.
-- Exchanging traces and the first catalogs between peers.
+- Proving the use of mapped pages [through `pagemap`](real-programs.md#checkpoints-in-mapped-files).
+- Cancelling a replica's sync when the origin changes, which would halve a takeover.
+- Exchanging traces between peers.
 - The share of the real programs' gain that comes from the servers' traces, and not from the worker, was not separated.
