@@ -49,8 +49,23 @@ files, in pairs. That rule added 15 to 17 MB to the 29 of the SciPy patch. Misse
 - The LAN bytes include the worker's own guesses. Against the blocks that the job touches, the cold site's ratios are higher.
 - The excess at a cold site is probably the whole packs that the first reads and the heuristics request before the trace has arrived.
 - **The cost is misses.** A job on the SciPy patch had two misses of its reader and a dozen of its guesses, where the push of whole packs would have covered most. At
-  250 ms, single runs at a load average over 150 took 7.5 s after 1 s and 7.7 s after 15 s, against 9.7 and 4.7 s for 0.4.0, with 76 instead of 130 MB.
-  That shows no met target: it needs alternating runs of `bench/run slow-site --pair scipy-patch` on a quiet machine. The hit path was not timed either.
+  200 Mbit/s and 250 ms, each costs a quarter of a second; see below.
+- A hit of a whole pack took 27 to 32 µs of CPU, and 27 to 35 before (`bench/run proxy-load --mean-range-kib 16`, three alternating runs, loaded). Hits of ranges were not timed.
+
+`bench/run slow-site`, three alternating runs of 04dd3003 and 553da2ad on a 32-core VM, four cases at once. The predecessor is a first release. Medians and ranges:
+
+| | SciPy patch, before | After | ROOT patch, before | After |
+|---|---|---|---|---|
+| Job after 1 s, seconds | 6.1 (4.7 to 6.5) | 5.7 (4.9 to 6.2) | 6.3 (6.2 to 6.9) | 7.1 (7.0 to 7.2) |
+| After 15 s | 3.4 (3.2 to 3.8) | 3.6 (3.5 to 3.7) | 5.4 (5.1 to 5.9) | 6.0 (5.7 to 6.3) |
+| Ratio; target 1.25 | 1.8 | **1.6** | 1.17 | 1.18 |
+| WAN MB | 74 | 74 | 55 | 40 |
+
+ROOT saves a quarter of the bytes and **loses 0.6 to 0.8 s** to misses. SciPy's site lacks over 60%, so its push is as before, and its early job waits for 47 MB of traced blocks.
+
+**Another wrong guess:** every prediction of exact blocks should be hinted as ranges. A dense job without history reaches each pack in several batches. On separate
+machines, two proxies sent 1,793 WAN requests instead of 1,210 for the same bytes, and the storm was slower, although other changes may have caused that. Only learned traces and
+profiles now hint ranges. For one worker that reads 580 MB at a cold site, that lowered the requests from 565 to 404 (374 with whole packs), and all three took about 10 s.
 
 ## Scattered files
 

@@ -19,8 +19,11 @@ from ..zenith import REPLICA_PORT, parse_variant
 COORDINATOR_PORT = 8002
 # A request that has waited this long is answered with null, and repeated.
 POLL_TIMEOUT_S = 10
-# The time for the last answers and trace reports to arrive.
+# The time for the last answers to arrive.
 SHUTDOWN_DELAY_S = 3
+# Workers may report only as they unmount. A proxy records that its site runs a new release once the
+# origin has learned from such a report, and pushes no successor if it stops before that.
+SERVER_SHUTDOWN_DELAY_S = 15
 # Maps a fault to the role that it hits, and to the signal.
 FAULTS = {f"{verb}-{role}": (role, signal_number) for role in ("proxy", "replica", "workers")
           for verb, signal_number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP))}

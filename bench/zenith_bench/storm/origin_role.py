@@ -100,7 +100,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         start_servers(group, arguments.zenith.binary, directory, arguments.listen)
         result = run_storm(paths, group, directory / "keys", variants, arguments)
         arguments.output.write_text(json.dumps(result))
-        time.sleep(coordination.SHUTDOWN_DELAY_S)
+        time.sleep(coordination.SERVER_SHUTDOWN_DELAY_S)
         coordination.stop_servers(group, ["replica", "origin"])
     print(summary.format_summary({arguments.name: result}))
     if summary.count_failed_jobs(result):

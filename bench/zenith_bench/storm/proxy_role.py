@@ -39,5 +39,5 @@ def run_command(arguments: argparse.Namespace) -> None:
             **coordination.measure_machine_cpu_since(cpu_at_start),
             "metrics": coordination.fetch_metrics(url)})
         client.wait_for_document("end")
-        time.sleep(coordination.SHUTDOWN_DELAY_S)
+        time.sleep(coordination.SERVER_SHUTDOWN_DELAY_S)
         coordination.stop_servers(group, ["proxy"])

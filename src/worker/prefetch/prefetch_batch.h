@@ -38,6 +38,9 @@ struct PrefetchStream {
   // that.
   bool should_decode = false;
   HintPriority hint_priority = HintPriority::kNormal;  // For guesses to kSite.
+  // For kSite: hints name only the predicted blocks. A stream that reaches each pack in many small
+  // batches would split it into as many WAN requests.
+  bool hints_ranges = false;
 };
 using PrefetchStreamPtr = std::shared_ptr<const PrefetchStream>;
 

@@ -99,7 +99,7 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
 }
 
 void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
-                                    const PrefetchStreamPtr& guess_stream) {
+                                    const PrefetchStreamPtr& guess_stream, bool hints_ranges) {
   PartListBuilder hint_builder;
   PrefetchBatch fetches;
   for (const BlockRef& block : blocks) {
@@ -112,7 +112,7 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
     }
     const bool is_first_request = site_.RecordRequest(pack.hash);
-    if (is_hinted && guess_stream == nullptr) {
+    if (is_hinted && hints_ranges) {
       hint_builder.AddBlock(block);
       continue;
     }
@@ -299,7 +299,7 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   if (!is_watched) slice.watch_items.clear();
   const Status status = slice.status;
   if (stream->target == PrefetchTarget::kSite) {
-    RequestPacks(slice.blocks, nullptr);
+    RequestPacks(slice.blocks, nullptr, stream->hints_ranges);
   } else if (!slice.is_empty()) {
     if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr, batch->plan.is_unordered);
     LoadSlice(batch, std::move(slice), target, stream->is_urgent);

@@ -112,10 +112,11 @@ class PrefetchExecutor {
   // is about to load them.
   absl::flat_hash_map<uint64_t, uint64_t> BeginFetches(std::span<const BlockRef> blocks);
   uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
-  // Moves the absent `blocks` across the WAN, in order; with `guess_stream`, their whole packs,
+  // Moves the absent `blocks` across the WAN, in order; unless `hints_ranges`, their whole packs,
   // once each. A Zenith proxy gets hints. From any other source a pack is fetched if `guess_stream`
   // pays for it, and a catalog always.
-  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream);
+  void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream,
+                    bool hints_ranges = false);
   // Runs `event`, and then StartSlices, on the executor's thread.
   void PostEvent(std::function<void()> event);
 

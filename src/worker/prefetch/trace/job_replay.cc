@@ -229,7 +229,8 @@ void JobReplay::RequestDistantUnits(Release& release) {
     context_.executor().Submit(distant_stream_, std::move(batch));
   }
   if (std::vector<uint32_t> units = release.replay.TakeDistantUnits(); !units.empty())
-    SubmitChunks(release, distant_stream_, {{std::move(units)}});
+    SubmitChunks(release, IsLive(&release) ? live_distant_stream_ : distant_stream_,
+                 {{std::move(units)}});
 }
 
 void JobReplay::Refill() {

@@ -102,7 +102,9 @@ class JobReplay {
   const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
   const std::shared_ptr<ReadPattern> pattern_;
   const std::array<Queue, 2> queues_;
-  const PrefetchStreamPtr distant_stream_ = MakeStream({PrefetchTarget::kSite});
+  const PrefetchStreamPtr distant_stream_ =
+      MakeStream({.target = PrefetchTarget::kSite, .hints_ranges = true});
+  const PrefetchStreamPtr live_distant_stream_ = MakeStream({PrefetchTarget::kSite});
   const PrefetchStreamPtr catalog_stream_ =
       MakeStream({PrefetchTarget::kWorker, budget_, kNearbyLimits});
   std::function<void()> on_room_;
