@@ -27,3 +27,15 @@ With 70320816, the most common variants make 100,000 requests again, and late ar
 the publish, so the early jobs waited for the WAN. With f5b528cb the proxies had 274 of 311 MB by then. The variant without history, and one other, still make 180,000 requests.
 
 In the first series, one machine that was too slow to measure its bound held a barrier for 400 s, which cost the other planned storms.
+
+## Was 70320816 slower?
+
+Its series and that of f5b528cb ran on different machines, so only one set of machines could tell. Eight workers ran e6e365af, which has [two fixes](partial-packs.md), and then f5b528cb, once each.
+Cells are p50 and the slowest job, in seconds.
+
+| Code | No history, within 20 s | The next release, within 1 s | WAN MB before that storm, of all |
+|---|---|---|---|
+| e6e365af | 26.6, 38.1 | 9.3, 15.7 | 257 of 259 |
+| f5b528cb | 30.6, 37.9 | 9.3, 16.5 | 263 of 263 |
+
+The push works, and neither a loss nor a gain shows. The 40 machines were not run again, so their rows for 70320816 include a missing push.

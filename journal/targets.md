@@ -40,7 +40,7 @@ Zenith proxy's WAN bytes (2 to 3.5), and under 25% of pushed bytes unused (22 to
 
 ## The targets of 0.5.0
 
-The linked entries have the methods. "Loaded" means a shared machine, so that only counts and large differences hold. No figure is from the final commit.
+The linked entries have the methods. "Loaded" means a shared machine, so that only counts and large differences hold.
 
 | Met | Result |
 |---|---|
@@ -65,10 +65,10 @@ The missed ones:
 
 | Target | Result | Bottleneck |
 |---|---|---|
-| 40 machines and 190,000 files: 1.5 times the bound within 60 s, 2.5 within 1 s | [5.3 and 5.8](separate-machines.md), in one run each; 0.4.0 had 5.2 and 6.7 | A late push, the unseen variant, 100,000 to 180,000 requests of the preloader, untouched memory, and steal time |
+| 40 machines and 190,000 files: 1.5 times the bound within 60 s, 2.5 within 1 s | [5.3 and 5.8](separate-machines.md), in one run each; 0.4.0 had 5.2 and 6.7 | A push that the benchmark had prevented, the unseen variant, 100,000 to 180,000 requests of the preloader, untouched memory, and steal time |
 | 190,000 files that the site ran: 1.8 times local disk, 12 CPU s, 300 MB | [2.0 times, 20 CPU s, 340 MB](dense-jobs.md), in one run | The kernel's inodes and pages, zstd, and six threads that hand work to each other |
 | The same, unseen, reading 80% of the release: 3 times; under half of it: 4 times | 5.8 and 8.0 times | Absent names that no trace holds, and the packages that a job enters before the bound on waste lets them be loaded |
-| The same without history at a cold site: twice the WAN's time | 2.4 times for one worker, loaded. Eight machines took 3.7 times, and 2.4 with f5b528cb. | The job advances little until the WAN has finished. The regression's cause is open. |
+| The same without history at a cold site: twice the WAN's time | 2.4 times for one worker, loaded. Eight machines took [2.4 times at the median](separate-machines.md#was-70320816-slower). | The job advances little until the WAN has finished |
 | A million files | [17 times local disk and 693 MB](dense-jobs.md#a-million-files), loaded | Its traces hardly helped; not examined |
 | Real programs within 1.2 times local disk, and ROOT 1.8 | [1.2 to 2.0, and 3.9](real-programs.md). ROOT is a fifth slower than with 0.4.0, and PyTorch was too. | The exact bound on waste, since mapped files prove their use only by requests |
 | LAN bytes of 1.4 times the touched pages | 2.8 for SciPy, and 2.1 after a repack | It needs exact pages and a new layout. [Sampling](exact-sampling.md) caused more misses. |
@@ -76,7 +76,7 @@ The missed ones:
 | 18 MB of LAN bytes for SciPy's patch releases; 5 and 4 MB after a first release | [28; 7 and 7](deltas.md) | Recompiled code, and traces that name whole chunks. The cold worker's limit forces a rewrite of the sparsest blocks. |
 | A cold worker with deltas within 1.1 times | 1.14 at 190,000 files, with overlapping ranges; 1.07 after 30 generated releases | Not profiled |
 | WAN bytes: 27 MB for SciPy's patch releases, and 1.5 times the need at a cold site | [37; 1.1 to 1.63](partial-packs.md) | The worker's own 28 MB; whole packs before the trace arrives |
-| A job 1 s after a patch release within 1.25 times one after 15 s | Not shown: only single, loaded runs | |
+| A job 1 s after a patch release within 1.25 times one after 15 s | [1.6 for SciPy; 1.18 for ROOT](partial-packs.md), which is 0.6 to 0.8 s slower than with whole packs | SciPy's early job waits for 47 MB. ROOT misses blocks that whole packs had covered. |
 | 300 scattered files in half the time, with 15 MB on the LAN | [16 and 19 MB, and 0.6 and 0.9 of the time](partial-packs.md#scattered-files), loaded | Serial round trips |
 | Up to 5,000 simultaneous mounts within 3 times a lone worker | [2,016 took 1.6 times, but 3.9 times the links' bound](saturated-links.md#separate-machines). 5,000 were not run. | The lone worker got only one proxy's rate |
 | A proxy is lost: 2 s more | About 10 s more at the median, on 40 machines and for 2,016 mounts | Half of the links' capacity in the second case; the first has no control |
