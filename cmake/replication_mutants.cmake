@@ -47,17 +47,17 @@ target_link_libraries(replication_mutant_tests PRIVATE zenith_replication_testin
 zenith_add_mutant(Z1 *RotationIsLost "confirmed publish"
   epoch_history.cc "return history.epoch.limit >=" "return false && history.epoch.limit >=")
 zenith_add_mutant(Z2 *ForcedRecovery* "a forced recovery has dropped"
-  origin_recovery.cc "    if (required_revision) {" "    if (false) {")
+  origin_adoption.cc "  if (required_revision) {" "  if (false) {")
 zenith_add_mutant(Z3_read_error *UnreadableObjects "although it has all their objects"
   repository_head.cc "absl::IsNotFound(status) ||" "!status.ok() ||")
 zenith_add_mutant(Z3_unrecorded_confirmation *UnreadableObjects "dropped a confirmed publish"
   origin_quorums.cc "record.confirmed_revision = std::max" "std::max"
   origin_machine.cc "state.core.attempted_record.confirmed_revision >= revision" "true")
 zenith_add_mutant(Z4 *WithoutReplicas "dropped a confirmed publish"
-  origin_recovery.cc "if (transition_.record().replica_urls.empty() &&" "if (false &&")
+  origin_adoption.cc "if (transition_.record().replica_urls.empty() &&" "if (false &&")
 # journal/replication-state-machine.md describes these two.
 zenith_add_mutant(lost_acknowledgement *SurvivesTwoOrigins "two trees|confirmed publish"
-  origin_recovery.cc "!state_.is_proposal_verified &&" "false &&")
+  origin_proposal.cc "!state_.is_proposal_verified &&" "false &&")
 zenith_add_mutant(lost_proposal *SurvivesTwoOrigins "two trees|confirmed publish"
   origin_quorums.cc "|| HasLaterProposal(leader)" "")
 zenith_add_mutant(N4401 *SnapshotLacksTheSuccessor "confirmed publish"

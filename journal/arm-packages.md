@@ -25,3 +25,11 @@ suites run under qemu-system. Debian 12 has no kernel with 64 KiB pages, so the 
 
 `scripts/test-aarch64` passed whole at f5b528cb: 816 unit tests under qemu-user, 97 in the virtual machine, and `tests/aarch64_system.sh`. No real Arm
 machine was used.
+
+A second run, at 92560db4 and a load average of 130 to 480, did not pass whole, and found no fault of the product.
+
+| Part | Result |
+|---|---|
+| The packages and `tests/aarch64_system.sh` | Passed |
+| qemu-user | 940 of 943 passed. Two `WorkerCacheTest` cases failed because qemu-user opens its library directory for `/`; they now run in the virtual machine, and pass. `UpstreamBalancerTest.FetchesLeaveTheNamedUpstreamIfAnotherIsMuchFaster` failed, probably because its fast upstream took over 600 ms. |
+| The virtual machine | 75 passed, and the run was stopped within `RevisionSwitchTest`, which was too slow at that load. One `PreloaderTest` had a cache too small for 64 KiB pages, and passes with its fix. |

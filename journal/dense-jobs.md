@@ -43,7 +43,7 @@ listings of other traces, so the origin took it for a scan and removed its absen
 
 `bench/run successor --pair synthetic --files 1000000 --mean-file-size 3000`, seen, in one run at a load of 70 to 150, with the trees and caches in tmpfs. The job ended
 after 175 s (10 on local disk), and the mount used 128 CPU s and 693 MB. The times mean little, but the counts show that its two inherited traces hardly helped: it waited
-for all 249,893 absent names, for 30,835 listings and for the first read of 1,513 packages. The cause was not examined. Candidates are a truncation of the report at 8 MiB,
+for all 249,893 absent names, for 30,835 listings and for the first read of 1,513 packages. [sampled-traces.md](sampled-traces.md) has the cause. The candidates were a truncation of the report at 8 MiB,
 the origin's rule for scans, and watches that are forgotten before their files are read.
 
 ## No gain

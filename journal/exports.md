@@ -18,8 +18,8 @@ store by the reader of `zenith cat`. None of the rejected options below was buil
 | What does a later export cover? | All earlier paths and tags too | Otherwise exporting one release would give `EIO` to new jobs on every other release that has changed. |
 | Relocation after a purge | Off for a store | The purge list names packs that the store may lack, while it still has the old ones. |
 | Resuming | Scanning the record headers of unindexed segments | A journal of its own would be a second format. |
-| Trees | Fetch packs, then write files | Streaming would fetch a start pack again for each window of files that uses it. |
-| SquashFS | A tar stream into `mksquashfs` | libsquashfs would be linked into every worker's program. A temporary tree loses the owners, and needs an inode per file. |
+| Trees | Fetch each pack once into a temporary store, and write files from it | Streaming would fetch a start pack again for each window of files that uses it. |
+| SquashFS | At first a tar stream into `mksquashfs`; [now an encoder](#the-links-rate) | libsquashfs would be linked into every worker's program. A temporary tree loses the owners, and needs an inode per file. |
 
 ## What failed
 
@@ -59,3 +59,51 @@ limit or a parallel file system.
 | Read all files with `zenith exec` on the store | 0.13 to 0.19 | 4.0 to 4.7 |
 | The same on a mount of the origin | 0.13 to 0.16 | 4.8 to 8.0 |
 | The same on the tree | 0.04 | 1.3 to 1.9 |
+
+## The link's rate
+
+The runs above had no link, and the guess that gzip was the bottleneck was mostly wrong. `bench/interfaces` now has one of 1 Gbit/s and 1 ms. A profile
+showed three causes:
+
+1. Writing began after the last pack had arrived, so the times added up.
+2. `mksquashfs` 4.5.1 searches a linked list for each tar member, so a directory costs the square of its entries. `/usr/share/man/man1` has 18,000.
+3. It printed a warning for the `hdrcharset` of every pax header, which no test had looked at.
+
+The packs are now fetched in the order of their first use, and each block is served as soon as its pack is stored. That alone is the tree's gain below.
+With it, GNU headers and `-processors`, the image of small files still took 10.2 and 11.4 s in two runs, so other writers were compared: on 8 cores, from local
+input, with gzip at level 1, in one or two runs each at a load average of 200.
+
+| Writer, s | 64,000 files, 1.1 GB | The same without `man` | 6,800 files, 1.6 GB | One directory of 150,000 |
+|---|---|---|---|---|
+| `mksquashfs -tar` | 8.3 | 7.0 | 3.9 | Over 30, on 4 cores |
+| `mksquashfs -pf`, with the data in the pseudo file | 7.1 to 7.9 | | 2.7 | |
+| `tar2sqfs` 1.2.0 from a pipe | 17 to 18 | | 9.8 to 10.6 | |
+| `tar2sqfs -Q 1024` from a file | 19 | 3.4 | 3.4 | Over 30, on 4 cores |
+| **An encoder of 700 lines**, which also decompresses a store | 2.6 to 2.7 | | 2.6 | 1.9 |
+
+So the programs are near the link only for releases without a large directory. libsquashfs was not measured. It is under the LGPL 3, and would be linked
+statically into every worker's program. The encoder also needs no other program on the exporting node, keeps the root directory's attributes and any
+attribute name, and skips a file whose hash it has seen before decompressing it. The tests read its images with `unsquashfs` and squashfuse. Linux 7.3 was
+compared with a mount once, with both compressions: 150,000 names in a directory, a sparse file of 5 GiB, 4,000 IDs, an attribute of 65,000 bytes and linked symlinks.
+
+Medians of three alternating runs, with the worst, on 8 cores at a load average of 250, to a tmpfs:
+
+| Seconds | 64,368 files: before | After | 6,857 files: before | After |
+|---|---|---|---|---|
+| The link alone, calculated | 2.7 | | 2.9 | |
+| Store | 3.0 (3.0) | 3.0 (3.0) | 3.2 (3.2) | 3.2 (8.5) |
+| Tree | 4.1 (4.2) | 3.5 (3.7) | 4.1 (4.3) | 3.5 (3.5) |
+| Image | 11.7 (13.8) | 4.4 (6.8) | 7.4 (7.6) | 4.7 (4.8) |
+
+The store's download did not change, and its run of 8.5 s is unexplained. An image still takes 1.6 times the link's time. The likely cause is that 64 packs
+share the link, so the compression starts a second late and ends with as much, but fewer requests were not tried. The export takes about 11 CPU s per GB, most in zlib, so an image
+needs about five cores per Gbit/s of this content. libdeflate was not tried.
+
+## The promises
+
+| Exception | Outcome |
+|---|---|
+| A purge does not reach an export | Stays: no server can reach one. |
+| `--prune` gives running jobs `EIO` | Stays, as for `gc`: it is the request to delete. Keeping old segments open would not free their space, and fails on NFS. It can [no longer take mounts back](bugs/export-takes-store-mounts-back.md). |
+| Nothing verified a tree or an image | No Zenith process serves their reads, and dm-verity and fs-verity need the site's administrator. `--verify` now finds a change afterwards. |
+| The tree of `--fusemount` never switches | No promise is lost: the container is a pinned job, and its mount adopts each revision. A live tree would take the single revision from that job. |

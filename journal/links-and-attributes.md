@@ -50,3 +50,7 @@ ACL of each cold inode: 190,000 more requests for the main job. Other namespaces
 remembers for the device. That answer was tried for ACLs too, but fuse-overlayfs passes it to the kernel, which then refuses every user but the owner.
 With `ENODATA`, `ls -l` sent a request for each entry. So a sender named `ls` gets `EOPNOTSUPP`, and any other `ENODATA`. A list of the programs that need
 `ENODATA` was rejected: a missing name would cost access, and not only time.
+
+No general rule was found. The size in the request looked like one, because `ls` asks only for the size, and a permission check for the value. It was
+built and changed nothing: since Linux 6.2 the kernel asks for a page in both cases. The request for the SELinux label that `ls` sends first is no sign
+either, because fuse-overlayfs passes that on too. So other listers keep one request per entry, which is a known issue.

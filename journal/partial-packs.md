@@ -67,6 +67,27 @@ ROOT saves a quarter of the bytes and **loses 0.6 to 0.8 s** to misses. SciPy's 
 machines, two proxies sent 1,793 WAN requests instead of 1,210 for the same bytes, and the storm was slower, although other changes may have caused that. Only learned traces and
 profiles now hint ranges. For one worker that reads 580 MB at a cold site, that lowered the requests from 565 to 404 (374 with whole packs), and all three took about 10 s.
 
+## The read-ahead around traced pages
+
+With a published profile at a cold site, ROOT took 14 to 16 s, against 12 for CernVM-FS with file bundles. The proxy's log showed the hinted ranges arriving within 4 s,
+and then about 25 serial misses of one block each. A profile is recorded without read-ahead, but a page fault during its replay waits for the kernel's 64 KiB on either
+side. Whole packs had hidden that.
+
+`bench/run start --state cold-proxy --profile own --lan-rtt-ms 0.3`, two alternating runs on a loaded machine. Cells are the range in seconds, and WAN MB.
+
+| Option | ROOT | SciPy |
+|---|---|---|
+| Local disk | 4.5 to 5.0 | 3.2 to 3.6 |
+| Traced ranges only, in two series | 13.9 to 15.5; 310 | 7.0 to 8.2; 120 |
+| The rest of a pack once hints cover 40% | 13.5 to 14.0; 318 | 6.7 to 8.1; 135 |
+| Once they cover 20% | 12.0 to 12.7; 341 | 5.3 to 6.7; 160 |
+| Once they cover 1% | 10.3 to 12.2; 402 | 6.0 to 6.2; 186 |
+| **A margin of 64 KiB around each range** | 10.5 to 12.6; 294 | 6.0 to 6.9; 117 |
+| A margin of 128 KiB | 12.6 to 13.4; 302 | 6.4 to 6.5; 119 |
+
+The thresholds, which were the first guess, buy their time with bytes. The margin costs none, because each second miss had fetched the rest of its pack.
+What remains is the start of the transfer: for 2 s, requests of about 200 KB on 44 connections fill only half of the link.
+
 ## Scattered files
 
 The 72 MB that 300 scattered files moved on the LAN were not the heuristics': without traces the job moves 14 MB. About one file in ten is traced, and the first

@@ -46,3 +46,6 @@ ranges are too wide to rank close results. All are in seconds, and include the m
 
 On the large job, `zenith exec` took 0.1 to 1.8 s longer in each run. Only its time includes the daemon's exit, with the last cache writes and
 the release of 1.5 GB of pages. That is the likely cause, but it was not measured separately.
+
+Three later runs with priority on their cores and a link of 1 Gbit/s did not repeat that: the medians of `zenith exec` were 0.04 s longer, 0.4 s shorter
+and 0.02 s longer for three releases. `--fusemount` took 2.2 times as long as a mount for 64,000 files, each of whose `open` calls waits for the daemon.

@@ -93,7 +93,7 @@ Two older tests had tighter limits (a fifth of the job, and 16 MiB). They now st
 
 ## Targets
 
-[docs/performance.md](../docs/performance.md) has the figures. Ratios are to 514d599 unless stated.
+[earlier-performance.md](earlier-performance.md) has the figures. Ratios are to 514d599 unless stated.
 
 | Target | Result | Bottleneck |
 |---|---|---|

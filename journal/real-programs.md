@@ -43,7 +43,7 @@ within their range. PyTorch was not timed with it. In single runs its `READ`s fe
 - Three or five pages missed more than nine. Groups of 512 KiB of a file, instead of 4 MiB, changed nothing.
 - **The bound costs ROOT about half of its time,** although it moves nearly the same bytes without it. Its budget holds blocks of libCling that it reads much later.
 
-**Not built: a proof without requests.** If the preload process maps a stored page, bit 56 of its own `/proc/self/pagemap` clears when a job maps that page too. In a trial
+**A proof without requests,** [built later](mapped-pages.md). If the preload process maps a stored page, bit 56 of its own `/proc/self/pagemap` clears when a job maps that page too. In a trial
 on a local file, one page fault showed the 16 pages that the kernel maps around it. Such a run of pages proves a block only if it lies wholly within that block. The process
 would have to keep the files mapped, which keeps the mount busy, and poll.
 

@@ -100,7 +100,7 @@ failed because its metrics port was in use; the benchmark now reserves that port
 ## With the prefetch pipeline
 
 Memory is untouched, and the history, of twelve workers, lacks the rarest of the four variants (`--omit-variant 3`). Each storm starts from a copy of that history.
-[performance.md](../docs/performance.md#a-storm) has the final runs, and [peer-sets.md](peer-sets.md#windows-hedges-and-starting-peers) those that chose the peer rules.
+[earlier-performance.md](earlier-performance.md#a-storm) has the final runs, and [peer-sets.md](peer-sets.md#windows-hedges-and-starting-peers) those that chose the peer rules.
 These observations are from 30 workers with 4 cores and 30 with 8, on commits up to d79d4dc.
 
 - **The tail is the variant that the site never ran.** On 8 cores it took 6.1 s at best and 8 to 10 s early in a storm, where the others take 4. It made 25,000 FUSE requests instead
@@ -125,7 +125,7 @@ time. A paused proxy added 0.3 s. A killed proxy, a paused replica and paused wo
 
 ## With the simpler peer policy
 
-[performance.md](../docs/performance.md#a-storm) has five alternating runs at 51c636d, and [peer-sets.md](peer-sets.md#a-review-and-three-rules-deleted) the runs that chose the rules.
+[earlier-performance.md](earlier-performance.md#a-storm) has five alternating runs at 51c636d, and [peer-sets.md](peer-sets.md#a-review-and-three-rules-deleted) the runs that chose the rules.
 The slowest job on 8 cores took 9.7 to 10.9 s, and 16.6 and 18.4 s with 514d599.
 
 **The first arrivals are limited by their own link.** On three of them, the median TCP round trip was 13 to 22 ms instead of 3, to peers and proxies alike, while about half of the cores

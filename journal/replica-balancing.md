@@ -42,5 +42,9 @@ the named replica. If that is slow, the link counts as slow, nothing else starts
 The rest is not explained. The link's estimator and its rate limit still treat one replica's losses as the site's, and objects up to 128 KiB are not balanced.
 Without the weights, a replica gets one fetch after each exclusion of 5 s.
 
+A replica without a measurement counts as faster only while it is idle. Otherwise one delayed response moved a fetch to a stalled replica, and excluded the working one for 5 s,
+which failed a unit test once under emulation. At a load of 150 to 190 on 32 cores, the first case above took 5.9 and 6.3 without that rule, and 4.3 and 7.1 with it.
+So the rule made no visible difference, and **the 2.1 to 2.5 of the table were not reproduced.** Whether the load or a later change is the cause was not examined.
+
 I also feared that the other replicas' throughput would hide a slow named one from the workers during a push. A read of 12 MB at 8 or 20 Mbit/s took 2.4 and
 2.5 s, against 9.0 and 6.1 s without balancing, so a correction of the reported rate was dropped.

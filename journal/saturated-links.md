@@ -70,6 +70,23 @@ In the third row one machine missed the start, because its lone worker had not e
 - Paused workers cost nothing. The paused proxy cost 9.6 s at the median, where half of the links' capacity was gone, and its claims stalled for 3 s.
 - Killed proxies and workers, and 5,000 mounts, were not run.
 
+## The lone worker
+
+One worker read 83 MB from two warm proxies, each with a rate limit of its own, twice per row on a shared machine.
+
+| Mbit/s of each proxy | 40 | 100 | 200 | 400 |
+|---|---|---|---|---|
+| Mbit/s of the job | 41, 41 | 135, 141 | 253, 274 | 479, 498 |
+
+So the effect belongs to the scaled links. It fits `LinkScheduler`'s slow mode, which begins below 67 Mbit/s and runs one speculative transfer at a time: the rate of one proxy then confirms the estimate.
+That mode keeps a miss from queueing behind speculation on a slow link, and a worker cannot tell whose link is slow. A window per proxy would need a queue per proxy, whereas the route is chosen
+only when a transfer starts. I left it, and did not run it with the mode turned off.
+
+## A grant with gaps
+
+A request to the proxies is one range, so it spans the denied blocks between two granted ones. Requesting each run separately would cost a round trip per run, since a fetch has one request at the proxies.
+All duplicates together are 0.1 to 0.35 copies, which bounds the gain, so I left it.
+
 ## The simulation
 
 Messages now occupy the proxies' links, responses share a link block by block and stop when they are cancelled, and a message or response meets a retransmission timeout

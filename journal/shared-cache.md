@@ -44,6 +44,14 @@ hide a small one.
 | Warm proxy | 2.07 (2.01 to 2.48) | 1.82 (1.01 to 4.26) | 1.58, 1.63 |
 | Warm mount | 0.42 (0.35 to 0.69) | 0.52 (0.36 to 0.99) | 0.03, 0.04 |
 
+Seven further runs each had priority on 8 cores, and a LAN of 0.3 ms and 10 Gbit/s. The ranges overlap; the mounting takes 10 to 20 ms longer.
+
+| Case | Median and range before, s | After | The mount's CPU s, before and after |
+|---|---|---|---|
+| Cold proxy | 3.73 (3.65 to 3.84) | 3.80 (3.73 to 4.09) | 2.48, 2.47 |
+| Warm proxy | 0.76 (0.68 to 0.84) | 0.80 (0.70 to 0.95) | 2.10, 1.99 |
+| Warm mount | 0.36 (0.31 to 0.76) | 0.38 (0.31 to 0.43) | 0.04, 0.05 |
+
 ## The records of revisions
 
 Six classes recorded revisions, and `RevisionTracker`, `TagFollower` and the client reconciled them. `MountStateStore` now owns the copies and the

@@ -34,4 +34,4 @@ was measured.
 
 - A replica's daily `gc` deletes the copies of an import that has run for more than its grace period. They are fetched again after the commit.
 - After the origin's restart, a session names only the objects that its publisher queries or uploads again.
-- Both servers still decode the new catalogs of a large revision while later ones wait.
+- Both servers decoded the new catalogs of a large revision while later ones waited, until [that moved before the commit](origin-at-scale.md).

@@ -60,6 +60,17 @@ def test_fusemount_keeps_one_revision_is_read_only_and_ends_with_the_container(
     wait_until(lambda: worker.run(LIST_PROCESSES) == "")
 
 
+def test_fusemount_keeps_its_other_files_after_a_purge(worker):
+    worker.cluster.publish({"secret": "a secret token", "kept": "in the same pack"}, "/mixed")
+    with start_container(worker, make_fusemount(worker, options="--no-prefetch")) as container:
+        assert container.run("cat /sw/.zenith/revision") == "2"
+        worker.cluster.run_publisher_command("purge", "mixed/secret")
+        wait_until(lambda: json.loads(
+            container.run("zenith status /sw --json"))["adopted_revision"] > 2)
+        assert container.run("cat /sw/mixed/kept") == "in the same pack"
+        assert "a secret token" not in container.run("cat /sw/mixed/secret")
+
+
 def test_fusemount_survives_a_killed_daemon_and_waits_through_an_outage(worker):
     with start_container(worker, make_fusemount(worker), "--pid") as container:
         def get_status():

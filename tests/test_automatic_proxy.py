@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import run_zenith
+from harness import run_zenith, wait_until
 
 
 @pytest.fixture
@@ -68,6 +68,21 @@ def test_last_table_serves_after_a_malformed_one_and_in_an_outage(cluster, proxi
         server.stop()
     assert list_proxies(mount.restart()) == proxies[:1]
     assert (mount.path / "app/file").read_text() == "content"
+
+
+def test_an_empty_table_is_malformed_and_a_removed_one_selects_no_proxy(cluster, proxies):
+    # A start keeps the last table if the next takes over 3 s, or if its proxy lags.
+    def restart_and_find_warning():
+        assert list_proxies(mount.restart()) == proxies[:1]
+        return "its last version applies: it is empty" in mount.read_log()
+
+    publish_table(cluster, {"proxy": proxies[0]})
+    mount = start_mount(cluster)
+    wait_until(lambda: list_proxies(mount.restart()) == proxies[:1], "the first table")
+    cluster.publish({"proxies.json": ""}, ".zenith-sites")
+    wait_until(restart_and_find_warning, "the refusal of the empty table")
+    cluster.publish({"README": "no table"}, ".zenith-sites")
+    wait_until(lambda: list_proxies(mount.restart()) == [], "the removal of the table")
 
 
 def test_commands_find_the_proxy_and_refuse_conflicting_options(cluster, proxies, monkeypatch):

@@ -119,6 +119,20 @@ def test_a_storm_machine_outlasts_the_barriers_that_wait_for_a_missing_one():
 
 
 @needs_namespaces
+def test_a_straggler_does_not_hold_a_barrier_until_its_timeout():
+    script = """if True:
+        import argparse, subprocess, threading
+        from zenith_bench.storm import coordination
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        coordinator = coordination.Coordinator("127.0.0.1", "test", timeout_s=86400)
+        threading.Thread(target=coordinator.run_barrier, args=("bounds", 2, 0.1)).start()
+        arguments = argparse.Namespace(origin_host="127.0.0.1", name="test", barrier_timeout=86400)
+        assert "0" in coordination.CoordinatorClient(arguments, "0").wait_for_document("bounds")
+    """
+    run_checked("unshare", "--net", "/usr/bin/python3", "-c", script, cwd=ROOT / "bench")
+
+
+@needs_namespaces
 def test_week_measures_each_day_and_a_clean_history(tmp_path):
     output = run_checked(ROOT / "bench/run", "week", "--days=2", "--publishes-per-day=2",
                          "--jobs-per-publish=2", "--noise=0.25", "--files=100", "--tree-files=600",

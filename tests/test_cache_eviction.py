@@ -1,5 +1,7 @@
 """What a full disk cache keeps."""
 
+import mmap
+import os
 import random
 
 import pytest
@@ -7,6 +9,7 @@ import pytest
 from harness import run_zenith, wait_until
 
 MIB = 1 << 20
+WATCHES = "zenith_mount_renewal_watches_total"
 
 
 def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(cluster):
@@ -22,11 +25,10 @@ def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(clust
 
     for index in range(10):
         check_libraries()
-        watch_count = mount.get_metric("zenith_mount_renewal_watches_total")
+        watch_count = mount.get_metric(WATCHES)
         (mount.path / f"data{index}/file").read_bytes()
         if index > 0:  # A round needs a cache that is a quarter full.
-            wait_until(lambda count=watch_count:
-                       mount.get_metric("zenith_mount_renewal_watches_total") > count, "a round")
+            wait_until(lambda count=watch_count: mount.get_metric(WATCHES) > count, "a round")
     assert 0 < mount.get_metric("zenith_mount_renewed_bytes_total") < 10 * MIB
     mount.stop()
     cluster.origin.stop()
@@ -50,3 +52,21 @@ def test_prefetch_stores_every_block_that_was_evicted_before(cluster):
     cluster.origin.stop()
     mount.start()
     assert (mount.path / "first/file").read_bytes() == contents["first"]
+
+
+def test_the_reads_of_a_prefetch_cause_no_copies_that_would_evict_its_data(cluster):
+    cluster.start_origin()
+    step_bytes = 13 * MIB // 2  # More than a round and a pack.
+    content = random.randbytes(4 * step_bytes)
+    cluster.publish({"file": content}, "app")
+    mount = cluster.start_mount("--cache-size=32M", "--no-prefetch")
+    with (open(os.open(mount.path / "app/file", os.O_RDONLY | os.O_DIRECT), "rb", 0) as file,
+          mmap.mmap(-1, step_bytes) as buffer):
+        for offset in range(0, len(content), step_bytes):
+            watch_count = mount.get_metric(WATCHES)
+            assert file.readinto(buffer) == step_bytes
+            assert buffer[:] == content[offset:offset + step_bytes]
+            if offset > 0:  # A round needs a cache that is a quarter full.
+                wait_until(lambda count=watch_count: mount.get_metric(WATCHES) > count, "a round")
+    assert mount.get_metric("zenith_mount_renewed_bytes_total") == 0
+    assert mount.get_status()["cache"]["evicted_bytes"] == 0

@@ -1,67 +1,16 @@
 """zenith-csi, called through its socket as the kubelet does."""
 
-import json
 import os
 import signal
 import subprocess
-import sys
 
 import pytest
 
 from harness import run_zenith, wait_until
+from harness.csi import Plugin
 from harness.processes import PROJECT_ROOT, TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for bind mounts")
-
-# One call per process, because a process that has used gRPC must not fork.
-CLIENT = """
-import json, sys, grpc, csi_pb2
-from google.protobuf import json_format
-socket_path, method, request_type, reply_type, text = sys.argv[1:]
-request = json_format.Parse(text, getattr(csi_pb2, request_type)())
-try:
-    reply = grpc.insecure_channel("unix:" + socket_path).unary_unary(method)(
-        request.SerializeToString(), wait_for_ready=True)
-    print("OK", *str(getattr(csi_pb2, reply_type).FromString(reply)).split())
-except grpc.RpcError as error:
-    print(error.code().name, error.details())
-"""
-
-
-class Plugin:
-    def __init__(self, directory, mounts_directory):
-        self.directory = directory
-        self.command = [PROJECT_ROOT / "build/release/zenith-csi", "--node=worker", "--socket",
-                        "csi.sock", "--mounts", mounts_directory]
-        subprocess.run(["protoc", f"--python_out={directory}", f"-I{PROJECT_ROOT}/src/csi",
-                        "csi.proto"], check=True)
-        self.start()
-
-    def start(self):
-        self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE, cwd=self.directory)
-        assert self.process.stdout.readline().startswith(b"listening on ")
-
-    def stop(self, signal_number=signal.SIGTERM):
-        self.process.send_signal(signal_number)
-        self.process.communicate(timeout=TIMEOUT_SECONDS)
-
-    def call(self, method, request_type="Empty", reply_type="Empty", **fields):
-        arguments = ["csi.sock", method, request_type, reply_type, json.dumps(fields)]
-        return subprocess.check_output([sys.executable, "-c", CLIENT, *arguments], text=True,
-                                       cwd=self.directory, timeout=TIMEOUT_SECONDS).strip()
-
-    def publish(self, name, repository="mount0", capability=None, **attributes):
-        context = {"repository": repository, "csi.storage.k8s.io/ephemeral": "true", **attributes}
-        return self.call("/csi.v1.Node/NodePublishVolume", "PublishRequest", volume_id="id",
-                         target_path=str(self.directory / name), volume_context=context,
-                         volume_capability={"mount": {}} if capability is None else capability)
-
-    def unpublish(self, name):
-        return self.call("/csi.v1.Node/NodeUnpublishVolume", "UnpublishRequest", volume_id="id",
-                         target_path=str(self.directory / name))
-
-    def read_file(self, name):
-        return (self.directory / name / "app/file").read_text()
 
 
 @pytest.fixture
@@ -94,6 +43,29 @@ def test_volumes_keep_their_revisions_across_a_publish_and_restarts(cluster, plu
     assert [*map(plugin.read_file, [*volumes, "later"])] == ["two", "one", "one", "three"]
     assert plugin.publish("numbered", revision="2").startswith("ALREADY_EXISTS")
     assert os.statvfs(plugin.directory / "later").f_flag & os.ST_RDONLY
+
+
+def test_plugin_that_ends_after_its_successor_has_started_leaves_the_socket(plugin):
+    predecessor = plugin.process
+    plugin.start()
+    predecessor.terminate()
+    predecessor.communicate(timeout=TIMEOUT_SECONDS)
+    assert (plugin.directory / "csi.sock").exists()
+    assert plugin.publish("volume") == "OK"
+
+
+def test_volume_keeps_its_other_files_after_a_purge_and_its_tag_after_gc(cluster, plugin):
+    mount = cluster.mounts[0]
+    cluster.publish({"secret": "a secret token", "kept": "in the same pack"}, "mixed")
+    wait_until(lambda: mount.get_status()["job_revision"] == 3)
+    assert [plugin.publish("newest"), plugin.publish("tagged", tag="stable")] == ["OK", "OK"]
+    cluster.run_publisher_command("purge", "mixed/secret")
+    run_zenith("switch", mount.path)
+    assert (plugin.directory / "newest/mixed/kept").read_text() == "in the same pack"
+    cluster.run_publisher_command("gc", "--keep=0s", "--grace=0s")
+    run_zenith("switch", mount.path)
+    assert plugin.read_file("tagged") == "one"
+    assert "not retained" in plugin.publish("expired", revision="2")
 
 
 def test_volume_is_removed_also_while_its_mount_is_stopped(cluster, plugin):

@@ -167,14 +167,19 @@ def test_nothing_outlives_a_killed_command(node, target):
 
 @pytest.mark.parametrize("name", ["TERM", "KILL"])
 def test_signal_during_the_mounting_starts_no_job(node, name):
+    def is_ended_by_signal():
+        """Returns False if the mount's timeout of 10 s came first."""
+        job = node.start(f"{make_exec(node)} touch started")
+        wait_until(lambda: node.run("pgrep --runstates D,R,S,T zenith-broker || true")
+                   or job.poll() is not None)
+        node.run(f"kill -{name} $({FIND_CALLER}) || true")
+        output = job.communicate(timeout=TIMEOUT_SECONDS)[0]
+        wait_until(lambda: node.run(LIST_PROCESSES) == "")
+        assert job.returncode != 0 and not (node.shared_directory / "started").exists()
+        return node.cluster.origin.url not in output
+
     node.cluster.origin.send_signal(signal.SIGSTOP)
-    job = node.start(f"{make_exec(node)} touch started")
-    # On a slow machine, the mount's timeout may come first.
-    wait_until(lambda: "zenith-broker" in node.run("ps -e") or job.poll() is not None)
-    node.run(f"kill -{name} $({FIND_CALLER}) || true")
-    job.communicate(timeout=TIMEOUT_SECONDS)
-    wait_until(lambda: node.run(LIST_PROCESSES) == "")
-    assert job.returncode != 0 and not (node.shared_directory / "started").exists()
+    wait_until(is_ended_by_signal, "the signal to end the command before the mount's timeout")
 
 
 @pytest.mark.parametrize("role", ["worker_pid", "supervisor_pid"])

@@ -1,8 +1,11 @@
 """`zenith export --format tree` and `--format squashfs`."""
 
 import os
+import re
 import shutil
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -39,8 +42,8 @@ def unpack_export(export_format, output):
 
 
 def truncate_times(description):
-    """An image has whole seconds, and its root directory has the time of the export."""
-    return {path: (*value[:3], 0 if path == b"." else value[3] // 10**9, *value[4:])
+    """An image has whole seconds."""
+    return {path: (*value[:3], value[3] // 10**9, *value[4:])
             for path, value in description.items()}
 
 
@@ -62,7 +65,8 @@ def test_export_equals_the_mount(cluster, output, tmp_path, export_format, sourc
         run_export(cluster, "store", tmp_path / "store", "/")
         url = f"file://{tmp_path}/store"
     result = run_export(cluster, export_format, f"{output}/", "/", url=url)
-    assert "writing files" in result["errors"]
+    phases = {line.partition(":")[0] for line in result["errors"].splitlines()}
+    assert phases - {"catalogs"} == {"comparing files", "writing files"}
     assert not list(tmp_path.glob("*.partial"))
     directory = unpack_export(export_format, output)
     assert (directory / ".zenith/revision").read_text() == "1\n"
@@ -147,13 +151,65 @@ def test_image_has_the_selected_compression(cluster, output, options, name):
     assert (unpack_export("squashfs", output) / "app/file").read_text() == "text" * 1000
 
 
-def test_image_refuses_an_attribute_name_that_mksquashfs_would_change(cluster, output, tmp_path):
+@for_each_format
+def test_export_keeps_any_attribute_name(cluster, output, tmp_path, export_format):
     source = write_tree(tmp_path / "source", {"file": ""})
-    os.setxattr(source / "file", "user.a b", b"value")
+    os.setxattr(source / "file", b"user.a b%=\xff", b"value")
     cluster.publish(source, "sw")
-    assert "use --no-xattrs" in run_failing_export(cluster, "squashfs", output, "sw")
-    run_export(cluster, "tree", output, "sw")
-    assert os.getxattr(output / "sw/file", "user.a b") == b"value"
+    run_export(cluster, export_format, output, "sw")
+    path = unpack_export(export_format, output) / "sw/file"
+    assert os.getxattr(path, b"user.a b%=\xff") == b"value"
+
+
+def test_image_is_reproducible_and_holds_equal_content_once(cluster, output, tmp_path):
+    cluster.publish({name: generate_content("equal", MIB + 1) for name in "abc"}, "app")
+    assert run_export(cluster, "squashfs", output, "app")["linked_files"] == 0
+    assert MIB < output.stat().st_size < 1.1 * MIB and output.stat().st_mode & 0o222 == 0
+    arguments = make_export_arguments(cluster, "squashfs", tmp_path / "second", "app")
+    run_zenith(*arguments, env={"PATH": "/absent"})
+    assert (tmp_path / "second").read_bytes() == output.read_bytes()
+    assert (unpack_export("squashfs", output) / "app/c").read_bytes() == generate_content(
+        "equal", MIB + 1)
+
+
+def test_mounted_image_finds_each_name_of_a_large_directory(apptainer, cluster, output, tmp_path):
+    """Unlike unsquashfs, a mount uses the index of a directory."""
+    files = {f"{index:x}".ljust(index % 200, "_"): str(index) for index in range(3000)}
+    files |= {f"blocks{size}": generate_content(size, size).hex() for size in (65535, 65536, 65537)}
+    cluster.publish(files, "app")
+    run_export(cluster, "squashfs", output, "app")
+    mount_point = tmp_path / "image"
+    mount_point.mkdir()
+    subprocess.run([apptainer / "bin/squashfuse", output, mount_point], check=True)
+    try:
+        assert {name: (mount_point / "app" / name).read_text() for name in files} == files
+        assert sorted(os.listdir(mount_point / "app")) == sorted(files)
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+def test_files_are_written_during_the_download(cluster, output):
+    for name in ("first", "last"):
+        cluster.publish({"data": generate_content(name)}, f"app/{name}")
+    first_path = output.with_suffix(".partial") / "output/app/first/data"
+    relay, is_released = FaultRelay(cluster.origin.port), threading.Event()
+
+    def withhold_last_pack(path, status, body):
+        if generate_content("last")[:64] in body:
+            is_released.wait()
+        return status, body
+
+    relay.rewrite = withhold_last_pack
+    with ThreadPoolExecutor() as executor:
+        export = executor.submit(run_export, cluster, "tree", output, "app", "--timeout=10m",
+                                 url=relay.url)
+        try:
+            wait_until(lambda: first_path.exists() and first_path.stat().st_size == MIB)
+            assert not output.exists()
+        finally:
+            is_released.set()
+        export.result()
+    assert (output / "app/last/data").read_bytes() == generate_content("last")
 
 
 def test_tree_takes_no_outdated_link_or_attribute_from_the_earlier_one(cluster, output, tmp_path):
@@ -187,6 +243,46 @@ def test_tree_links_only_the_files_that_are_still_the_same(cluster, output, tmp_
 
 
 @for_each_format
+def test_verification_names_each_entry_that_differs(cluster, output, tmp_path, export_format):
+    source = write_tree(write_linked_tree(tmp_path / "source"), {
+        "content": generate_content("content"), "mode": "", "absent": "",
+        "secret": "a secret token", "directory": None, "target": Path("a")})
+    cluster.publish(source, "sw")
+    run_export(cluster, export_format, output, "sw")
+    tree = unpack_export(export_format, output)
+    cluster.publish({"file": "later"}, "other")
+    result = run_export(cluster, "tree", tree, "sw", "--verify")
+    assert result["revision"] == 1 and result["fetched_bytes"] < MIB / 20
+    assert "has revision 1, not 2" in run_failing_export(
+        cluster, "tree", tree, "sw", "--verify", "--revision=2")
+    release = tree / "sw"
+    times = (0, (release / "content").stat().st_mtime_ns)
+    (release / "content").write_bytes(generate_content("other"))
+    os.utime(release / "content", ns=times)
+    (release / "mode").chmod(0o755)
+    (release / "directory").chmod(0o777)
+    for name in ("absent", "target", "a/second"):
+        (release / name).unlink()
+    write_tree(release, {"target": Path("b"), "a/second": "other", "b/added": ""})
+    cluster.run_publisher_command("purge", "sw/secret")
+    before = describe_tree(tree)
+    errors = run_failing_export(cluster, "tree", tree, "sw", "--verify")
+    assert re.findall(r'"/sw/(.*?)"', errors) == [
+        "a/second", "absent", "b/added", "content", "directory", "mode", "secret", "target"]
+    assert describe_tree(tree) == before
+
+
+@for_each_format
+def test_path_outside_the_source_store_creates_nothing(cluster, output, tmp_path, export_format):
+    for name in ("app", "other"):
+        cluster.publish({"data": generate_content(name)}, name)
+    run_export(cluster, "store", tmp_path / "store", "app")
+    assert "outside the export" in run_failing_export(
+        cluster, export_format, output, "other", url=f"file://{tmp_path}/store")
+    assert not list(tmp_path.glob("output*"))
+
+
+@for_each_format
 def test_interrupted_export_creates_no_target_and_resumes(cluster, output, export_format):
     for index in range(4):
         cluster.publish({"data": generate_content(index)}, f"data/{index}")
@@ -211,7 +307,7 @@ def test_forged_pack_or_full_disk_fails_the_export(cluster, output, tmp_path, ex
     assert not (output / "export" if export_format == "store" else output).exists()
     disk = tmp_path / "disk"
     disk.mkdir()
-    size = "1m" if export_format == "store" else "3m"  # The others fail after the download.
+    size = "1m" if export_format == "store" else "3m"  # The others have room for the packs.
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", disk], check=True)
     try:
         assert "No space" in run_failing_export(cluster, export_format, disk / "output", "app")
@@ -246,11 +342,34 @@ def test_bad_input_names_its_cause_and_creates_nothing(cluster, output, tmp_path
         ("tree", ["app", "--link-dest", "/proc"], "on the file system of --output", 1),
         ("squashfs", ["app", "--link-dest", tmp_path], "needs --format tree", 2),
         ("tree", ["app", "--compression=zstd"], "needs --format squashfs", 2),
+        ("tree", ["app", "--verify"], "needs a tree or a mounted image", 1),
+        ("squashfs", ["app", "--verify"], "needs --format tree", 2),
         ("zip", ["app"], "squashfs", 2),
     ]:
         assert message in run_failing_export(cluster, export_format, output, *arguments,
                                              exit_code=exit_code)
-    arguments = make_export_arguments(cluster, "squashfs", output, "app")
-    errors = run_zenith(*arguments, env={"PATH": "/absent"}, expected_exit_code=1).stderr
-    assert "needs mksquashfs" in errors
     assert not output.exists()
+
+
+@pytest.mark.parametrize("export_format", ["tree", "squashfs", "store"])
+def test_export_continues_after_a_purge_has_deleted_its_pack(cluster, output, export_format):
+    def purge_before_reply(path, status, body):
+        if secret in body:
+            with purge_lock:
+                if cluster.origin.get_revision() == revision:
+                    cluster.run_publisher_command("purge", "app/secret")
+            return 404, b" " * len(body)
+        return status, body
+
+    kept, secret = generate_content("kept", 100_000), generate_content("secret", 100_000)
+    revision = cluster.publish({"kept": kept, "secret": secret}, "app")["revision"]
+    purge_lock = threading.Lock()
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.rewrite = purge_before_reply
+        result = run_export(cluster, export_format, output, "app", "--timeout=2m", url=relay.url)
+    assert result["revision"] == revision + 1
+    if export_format == "store":
+        store, export_format, output = output, "tree", output.with_name("tree")
+        run_export(cluster, export_format, output, "app", url=f"file://{store}")
+    directory = unpack_export(export_format, output) / "app"
+    assert {path.name: path.read_bytes() for path in directory.iterdir()} == {"kept": kept}

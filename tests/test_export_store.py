@@ -158,8 +158,24 @@ def test_prune_deletes_all_else_and_a_mount_follows_the_moved_objects(cluster, s
         assert run_export(cluster, "store", store, "app", "--prune")["fetched_bytes"] < MIB / 20
         assert MIB < count_stored_bytes(store) < 1.1 * MIB
         assert job.run("wc -c </mnt/app/data; cat /mnt/app/file") == f"{MIB} one"
-    run_export(cluster, "store", store, "app", "--prune", "--revision", "1")
-    assert read_in_job(cluster, store, ".zenith/revision") == "1\n"
+
+
+def test_export_that_would_take_the_mounts_back_is_refused(cluster, store, tmp_path):
+    publish_app(cluster, "two")
+    run_export(cluster, "store", store, "app", "--tag=stable")
+    run_export(cluster, "store", store, "app")
+    before = describe_tree(store)
+    arguments = ["store", store, "app", "--tag=stable"]
+    assert "2 would be pruned" in run_failing_export(cluster, *arguments, "--prune")
+    publish_app(cluster, "three")
+    cluster.run_publisher_command("gc", "--keep", "0s")
+    assert "2 has expired" in run_failing_export(cluster, *arguments)
+    assert describe_tree(store) == before and read_in_job(cluster, store, "app/file") == "two"
+    older = tmp_path / "older"
+    run_export(cluster, "store", older, "app", "--tag=stable", url=make_url(store))
+    assert read_in_job(cluster, older, ".zenith/revision") == "1\n"
+    run_export(cluster, "store", store, "app")
+    assert read_in_job(cluster, store, "app/file") == "three"
 
 
 def test_interrupted_export_is_invisible_and_resumes(cluster, store):

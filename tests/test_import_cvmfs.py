@@ -5,17 +5,19 @@ import json
 import os
 import random
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric import rsa
 
-from harness import wait_until
+from harness import Cluster, wait_until
 from harness.browsing import describe_published_tree, run_reader_command
 from harness.cvmfs_repository import (
     EXTERNAL_FLAG, HIDDEN_FLAG, CvmfsRepository, make_certificate,
 )
 from harness.processes import Process
+from harness.repositories import destroy_disk, wait_for_voters
 from harness.trees import describe_tree, write_tree
 from test_entry_metadata import list_attributes, list_links
 from test_publish_guards import list_names
@@ -156,6 +158,24 @@ def test_import_resumes_within_a_catalog_that_has_changed_meanwhile(cluster, old
     assert_is_imported(cluster, tree)
 
 
+def test_first_import_after_a_format_upgrade_adds_all_links_and_attributes(old, tree, tmp_path):
+    os.link(tree / "v1/bin/tool", tree / "v1/bin/alias")
+    os.setxattr(tree / "v2/lib/core", "user.name", b"value")
+    old.publish(tree)
+    with contextlib.closing(Cluster(tmp_path / "upgraded", "--format-version=1")) as cluster:
+        cluster.start_origin()
+        assert "zenith upgrade-format" in run_import(cluster, old).stdout
+        cluster.run_publisher_command("upgrade-format", "--yes")
+        for content in ("first", "second"):
+            old.publish(write_tree(tree, {"new": content}))
+            run_import(cluster, old)
+            assert list_downloads(old)[1] == [old.get_object_path(content.encode())]
+        assert list_downloads(old)[0] == 2  # The two root catalogs.
+        mounted = cluster.start_mount().path
+        assert list_links(mounted) == [["v1/bin/alias", "v1/bin/tool"]]
+        assert list_attributes(mounted) == list_attributes(tree)
+
+
 def test_file_without_chunks_is_fetched_in_ranges(cluster, old, tmp_path):
     old.chunk_bytes, old.compresses = 1 << 30, False
     tree = write_tree(tmp_path / "tree", {"image": b"a" * (32 << 20) + b"b" * 1000})
@@ -277,6 +297,59 @@ def test_repeated_import_waits_for_the_confirmation(cluster, tmp_path, tree):
             run_import(cluster, old, "--tags", "--confirm-timeout=0.1s", expected_exit_code=3)
         cluster.replicas[0].start()
         assert "revision 1 confirmed" in run_import(cluster, old, "--tags").stdout
+
+
+@pytest.mark.parametrize("is_tag_removed", [False, True])
+def test_repeated_import_waits_for_a_confirmation_behind_later_revisions(cluster, tmp_path, tree,
+                                                                         is_tag_removed):
+    cluster.start_origin(replica_count=1)
+    with contextlib.closing(CvmfsRepository(tmp_path / "master.pub")) as old:
+        old.publish(tree, "v1")
+        if is_tag_removed:
+            run_import(cluster, old, "--tags")
+            del old.tags["v1"]
+            old.write_manifest()
+        cluster.replicas[0].stop()
+        run_import(cluster, old, "--tags", "--confirm-timeout=0.1s", expected_exit_code=3)
+        if not is_tag_removed:
+            cluster.run_publisher_command("tag", "other", "--confirm-timeout=0.1s",
+                                          expected_exit_code=3)
+        run_import(cluster, old, "--tags", "--confirm-timeout=0.1s", expected_exit_code=3)
+        cluster.replicas[0].start()
+        assert "revision 3 confirmed" in run_import(cluster, old, "--tags").stdout
+        cluster.run_publisher_command("tag", "later")
+        run_import(cluster, old, "--tags")
+        assert cluster.origin.get_revision() == 4
+
+
+def test_import_whose_first_revision_is_lost_is_not_confirmed(cluster, tmp_path, tree):
+    origin = cluster.start_origin(replica_count=1)
+    replica = cluster.replicas[0]
+    with contextlib.closing(CvmfsRepository(tmp_path / "master.pub")) as old:
+        old.publish(tree, "v1")
+        old.publish(write_tree(tree, {"new": "new"}))
+        catalog_path = f"data/{old.root_hash[:2]}/{old.root_hash[2:]}C"
+        loss_lock = threading.Lock()
+
+        class FilesWithOriginLoss(dict):
+            """The origin loses its disk between the commits of the two revisions."""
+
+            def get(self, path):
+                with loss_lock:
+                    if path == catalog_path and not replica.is_running():
+                        assert origin.get_revision() == 1
+                        destroy_disk(origin)
+                        replica.start()
+                        origin.start()
+                        wait_for_voters([replica])
+                return super().get(path)
+
+        old.files = FilesWithOriginLoss(old.files)
+        replica.stop()
+        run_import(cluster, old, "--tags", "--confirm-timeout=0.1s", "--retry-timeout=120s",
+                   expected_exit_code=3)
+        assert list(list_tags(cluster)) == ["cvmfs-import"]
+        assert 'tag "v1"' in run_import(cluster, old, "--tags", expected_exit_code=1).stderr
 
 
 def test_follow_imports_each_revision_and_outlasts_errors(cluster, old, tree, tmp_path):

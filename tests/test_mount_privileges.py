@@ -1,9 +1,13 @@
 """The processes of root's mount that parse untrusted data have no privileges."""
 
+import array
 import contextlib
+import ctypes
 import http.client
 import json
+import mmap
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -20,6 +24,9 @@ from harness.shell import Shell
 from test_mount_recovery import apply_load, mount  # noqa: F401 (a fixture)
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+SYS_PIDFD_GETFD = 438
+PAGE_FRAME_MASK = (1 << 55) - 1  # Of an entry of /proc/PID/pagemap.
 
 
 def parse_status(text):
@@ -60,6 +67,35 @@ def test_readers_notice_no_kill_of_any_process_and_each_daemon_is_unprivileged(
     finally:
         os.killpg(mount.process.pid, signal.SIGKILL)
         mount.kill()
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) == 1 or not Path("/proc/self/pagemap").exists(),
+                    reason="needs two cores and /proc/self/pagemap")
+def test_page_map_of_the_preload_process_has_no_physical_addresses(cluster):
+    cluster.start_origin()
+    daemon_pid = cluster.start_mount().get_status()["worker_pid"]
+    (pid,) = Path(f"/proc/{daemon_pid}/task/{daemon_pid}/children").read_text().split()
+
+    def find_page_map():
+        for link in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if os.readlink(link).endswith("/pagemap"):
+                    return link
+        return None
+
+    descriptor_number = int(wait_until(find_page_map, "the page map's descriptor").name)
+    stack_range = re.search(r"^(\w+)-(\w+) .*\[stack]$", Path(f"/proc/{pid}/maps").read_text(),
+                            re.MULTILINE)
+    begin_index, end_index = (int(address, 16) // mmap.PAGESIZE for address in stack_range.groups())
+    entries = array.array("Q")
+    with open(os.pidfd_open(int(pid)), "rb", buffering=0) as process:
+        descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process.fileno(),
+                                               descriptor_number, 0)
+    with open(descriptor, "rb", buffering=0):
+        entries.frombytes(os.pread(descriptor, (end_index - begin_index) * entries.itemsize,
+                                   begin_index * entries.itemsize))
+    assert any(entries)
+    assert not any(entry & PAGE_FRAME_MASK for entry in entries)
 
 
 def test_probe_fails_while_a_new_revision_cannot_be_recorded(cluster):

@@ -424,9 +424,12 @@ def test_restart_deletes_nothing_that_is_newer_than_the_purge(running_cluster):
     cluster.run_publisher_command("rm", "other")
     for _ in range(2):
         cluster.run_publisher_command("gc", "--keep=0")  # The grace period keeps the pack.
-    for server in list_servers(cluster):
+    for server in (cluster.origin, *cluster.replicas):
         server.restart()
     wait_until_ready(cluster.origin)
+    # A starting proxy takes an upstream that does not report the purge yet for a restored one.
+    purge(cluster, "--timeout=2m")
+    cluster.proxies[0].restart()
     purge(cluster, "--timeout=2m")
     assert all(list_copies(server.directory, OTHER_CONTENT) for server in list_servers(cluster))
 

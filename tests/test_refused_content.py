@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from harness import write_tree
+from harness import wait_until, write_tree
 from harness.repositories import wait_until_ready
 from harness.stored_copies import list_copies
 
@@ -27,7 +27,8 @@ def test_repeated_publish_does_not_serve_the_excluded_file(cluster, tmp_path, re
     cluster.run_publisher_command("tag", "v1")
     source = write_tree(tmp_path / "source", {**TOOLS, "etc/deploy.env": SECRET})
     cluster.run_publisher_command("publish", source, "--path=app", "--tag=v1", expected_exit_code=1)
-    assert list_copies(cluster.origin.directory, SECRET.encode())
+    # A search can miss an object that the origin moves out of its staging directory meanwhile.
+    wait_until(lambda: list_copies(cluster.origin.directory, SECRET.encode()), "the uploaded file")
     if restarts_origin:
         restart_origin(cluster)
     cluster.publish(source, "app", "--exclude", "deploy.env")

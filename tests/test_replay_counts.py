@@ -10,6 +10,7 @@ import ctypes
 import mmap
 import os
 import random
+import time
 from pathlib import Path
 
 import pytest
@@ -47,9 +48,17 @@ def wait_for_idle_replay(mount):
                     return True
         return False
 
+    def is_idle():
+        # The mount ends the replay of a job that makes no request for 15 s.
+        nonlocal last_request_time
+        if time.monotonic() - last_request_time > 5:
+            last_request_time = time.monotonic()
+            os.path.exists(mount.path / f"app/absent-{last_request_time}")
+        return not is_watcher_runnable() and mount.get_metric(PREFETCH_OPERATIONS) == 0
+
+    last_request_time = time.monotonic()
     tasks = Path(f"/proc/{mount.get_status()['worker_pid']}/task")
-    wait_until(lambda: not is_watcher_runnable() and mount.get_metric(PREFETCH_OPERATIONS) == 0,
-               "an idle replay")
+    wait_until(is_idle, "an idle replay")
 
 
 def wait_for_final_value(mount, name):
@@ -63,7 +72,8 @@ def is_throttled(mount):
 
 
 def wait_for_replayed_bytes(mount, name, min_bytes):
-    assert wait_for_final_value(mount, name) > min_bytes or is_throttled(mount)
+    replayed_bytes = wait_for_final_value(mount, name)
+    assert replayed_bytes > (0 if is_throttled(mount) else min_bytes)
 
 
 def generate_content(seed, size, compression_ratio=1):

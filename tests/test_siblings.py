@@ -47,7 +47,7 @@ def list_fetched_packs(cluster, wan):
 
 
 def has_pack(cluster, proxy, path):
-    return is_cached(proxy, path, (cluster.origin.directory / path[1:]).stat().st_size)
+    return is_cached(proxy, path, (cluster.origin.directory / path[1:]).read_bytes())
 
 
 def wait_for_copies(cluster, wan, pack_paths):

@@ -145,7 +145,8 @@ def test_another_site_fetches_a_release_at_the_first_request_for_its_traces(site
 
 def test_each_proxy_of_a_site_fetches_only_what_it_owns(site):
     # A worker sends nothing to a proxy that was slow to respond, so it may take several jobs until
-    # every proxy has had a report, and the requests for its own objects.
+    # every proxy has had a report, and the requests for its own objects. FetcherTest checks that
+    # each report goes to all healthy proxies.
     def run_job_and_find_pushes():
         mounts.append(site.start_mount())
         read_files(mounts[-1], "app/v1")

@@ -68,6 +68,23 @@ def test_small_publish_and_rollback_pass_a_large_publish(cluster):
     assert list_root(cluster, replicas[0]) == ["first", "large", "second"]
 
 
+def test_small_publish_passes_a_purge_whose_new_pack_is_being_copied(cluster):
+    replicas = start_group(cluster)
+    generator = random.Random(2)
+    files = {f"{index:04}": generator.randbytes(2000) for index in range(LARGE_BYTES // 2000)}
+    cluster.publish(files, "large")
+    with concurrent.futures.ThreadPoolExecutor() as executor, \
+            hold_large_objects(cluster, replicas) as (is_waiting, is_released):
+        purge = executor.submit(cluster.run_publisher_command, "purge", "large/0700", "--json")
+        wait_until(is_waiting.is_set, "a copy of the rewritten pack")
+        revision = publish(cluster, "second")
+        is_released.set()
+        assert json.loads(purge.result().stdout)["purge_revision"] > revision
+    for replica in replicas:
+        assert not list_copies(replica.directory, files["0700"][:100])
+        assert check_directory(cluster, replica)["damaged"] == 0
+
+
 def test_commit_waits_only_for_a_quorum(cluster):
     slow_replica, *replicas = start_group(cluster)
     with hold_large_objects(cluster, [slow_replica]) as (_, is_released):

@@ -29,6 +29,7 @@ void AddCommands(CLI::App& app, Arguments& arguments) {
   command->add_option("--seed", arguments.release.seed);
   command->add_option("--files", arguments.release.file_count);
   command->add_option("--mean-file-size", arguments.release.mean_file_size_bytes, "In bytes");
+  command->add_option("--min-file-size", arguments.release.min_file_size_bytes, "In bytes");
   command->add_option("--release", arguments.release.release, "Mostly repeats the previous one")
       ->check(CLI::Range(1, 1'000'000));
 

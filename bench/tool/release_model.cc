@@ -69,6 +69,7 @@ GeneratedEntry GenerateFile(const ReleaseOptions& options, Random random, uint64
   Random version_random = random.Derive(version);
   file.size_bytes =
       static_cast<uint64_t>(size_bytes * (0.95 + 0.1 * version_random.NextFraction()));
+  file.size_bytes = std::max(file.size_bytes, options.min_file_size_bytes);
   file.content_seed = version_random.Next();
   return file;
 }

@@ -12,6 +12,7 @@ struct ReleaseOptions {
   uint64_t seed = 1;
   uint64_t file_count = 25'000;
   uint64_t mean_file_size_bytes = 15'000;
+  uint64_t min_file_size_bytes = 0;
   // Each release after the first rebuilds some packages of its predecessor.
   uint32_t release = 1;
 };

@@ -9,6 +9,7 @@ import hashlib
 import json
 import os
 import shutil
+import stat
 import tempfile
 import time
 from pathlib import Path
@@ -134,6 +135,9 @@ def add_tree(tree: Tree, directory: Path, additions: Path | None = None) -> None
     for release in tree.releases:
         (markers / release).mkdir()
         (markers / release / ".cvmfscatalog").touch()
+    for path in tree.directory.iterdir() if tree.releases else ():
+        if path.name not in tree.releases:
+            os.mknod(markers / path.name, stat.S_IFCHR)  # A whiteout, which the overlay hides.
     published = (directory / "storage" / ".cvmfspublished").read_text(errors="replace")
     root_catalog_hash = published.splitlines()[0].removeprefix("C")
     layers = f"{additions}:{markers}" if additions else str(markers)
@@ -145,6 +149,7 @@ def add_tree(tree: Tree, directory: Path, additions: Path | None = None) -> None
                  "-K", directory / "master.pub", "-N", REPOSITORY_NAME, "-i", "-p",
                  "-l", str(4 << 20), "-a", str(8 << 20), "-h", str(16 << 20),
                  *get_storage_options(directory)])
+    shutil.rmtree(markers)
     sign_manifest(directory)
 
 
@@ -195,6 +200,17 @@ class Cvmfs(System):
         self._repository = self._workspace.get_cached(
             f"repositories/{tree.name}-cvmfs", lambda path: create_repository(tree, path))
 
+    def _copy_repository(self) -> None:
+        copy = self._workspace.make_directory("published") / "copy"
+        clone_repository(self._repository, copy)
+        self._repository = copy
+
+    def publish_successor(self, old_tree: Tree, new_tree: Tree) -> None:
+        """Selects a private repository that holds the releases of both trees."""
+        self.publish_tree(old_tree)
+        self._copy_repository()
+        add_tree(new_tree, self._repository)
+
     def publish_bundles(self, tree: Tree, opened_paths: list[Path]) -> None:
         """Adds file bundles for `opened_paths` in `tree` to a private copy of the repository."""
         additions = self._workspace.make_directory("bundles")
@@ -205,10 +221,8 @@ class Cvmfs(System):
             bundle_file.write_text(json.dumps({
                 "name": "CVMFS_BUNDLE", "version": "1.0.0", "encoding": "UTF-8",
                 "dependencies": [f"/{path}" for path in paths]}))
-        copy = self._workspace.make_directory("published") / "copy"
-        clone_repository(self._repository, copy)
-        add_tree(tree, copy, additions)
-        self._repository = copy
+        self._copy_repository()
+        add_tree(tree, self._repository, additions)
 
     def start_servers(self, site: Site) -> None:
         configuration = site.directory / "nginx.conf"

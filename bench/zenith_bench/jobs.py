@@ -128,6 +128,16 @@ def create_real_job(workspace: Workspace, name: str, tree: Tree, release: str,
                (reference / "output").read_text())
 
 
+def get_cached_plan(workspace: Workspace, tree: Tree, directory: Path, options: list[str]) -> Path:
+    """Planning hashes every file that the job reads, which takes longer than the job."""
+    def write_plan(output_directory: Path) -> None:
+        (output_directory / "plan").write_text(
+            run_checked([workspace.tool, "plan", directory, *options]))
+
+    checksum = zlib.crc32(repr([tree.releases, options]).encode())
+    return workspace.get_cached(f"plans/{tree.name}-{checksum:08x}", write_plan) / "plan"
+
+
 def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Namespace) -> Job:
     if name in CORPUS_PLANS:
         tree, release, options = trees.open_corpus(workspace), None, CORPUS_PLANS[name]
@@ -137,9 +147,8 @@ def create_planned_job(workspace: Workspace, name: str, arguments: argparse.Name
     directory = tree.directory / (release or "")
     commands: list[Command] = []
     for variant in range(arguments.variants):
-        plan = workspace.make_directory("plan") / "plan"
-        plan.write_text(run_checked([workspace.tool, "plan", directory, *options,
-                                     f"--seed={arguments.seed * 1000 + variant}"]))
+        plan = get_cached_plan(workspace, tree, directory,
+                               [*options, f"--seed={arguments.seed * 1000 + variant}"])
         commands.append([workspace.tool, "job", directory, plan,
                          f"--threads={arguments.job_threads}"])
     return Job(name, tree, commands, release)

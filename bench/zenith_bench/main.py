@@ -17,7 +17,7 @@ COMMANDS = {
                  "measure workers that start at once behind saturated proxies"),
     "week": (week.add_arguments, week.run_command,
              "measure learning over a simulated week of publishes, jobs, scans and false reports"),
-    "suite": (suite.add_arguments, suite.run_command, "run the cases of docs/performance.md"),
+    "suite": (suite.add_arguments, suite.run_command, "run the named cases of `start`"),
     "report": (results.add_arguments, report.run_command,
                "compare the suite's results with the targets"),
     "roofline": (roofline.add_arguments, roofline.run_command,

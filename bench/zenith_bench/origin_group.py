@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+from pathlib import Path
 from typing import Any
 
 from .network import Link, Namespace, connect_namespaces, create_namespace
@@ -31,8 +32,9 @@ class OriginGroup:
                  arguments: argparse.Namespace) -> None:
         self.group = group
         self.binary = paths.copy_binary(arguments.binary)
-        self.directory = paths.make_directory("servers")
-        self.keys = self.directory / "keys"
+        self._directory = paths.make_directory("servers")
+        self._second_directory: Path = (arguments.second_directory or self._directory).resolve()
+        self.keys = self._directory / "keys"
         self._namespaces = {name: create_namespace(group, name) for name in (*ORIGINS, *REPLICAS)}
         self._namespaces[PUBLISHER] = Namespace(os.getpid())
         wan = Link(arguments.wan_rtt_ms, arguments.wan_mbit)
@@ -43,8 +45,12 @@ class OriginGroup:
         for index, (first, second, link) in enumerate(self._links):
             connect_namespaces(group, paths.tool, f"link{index}", link, *(
                 (self._namespaces[name], ADDRESSES[name]) for name in (first, second)))
-        run_checked([self.binary, "init", self.directory / ORIGINS[0], "--name", "bench",
+        run_checked([self.binary, "init", self.get_directory(ORIGINS[0]), "--name", "bench",
                      "--keys", self.keys])
+
+    def get_directory(self, name: str) -> Path:
+        is_moved = name in (ORIGINS[1], REPLICAS[2])
+        return (self._second_directory if is_moved else self._directory) / name
 
     def start_server(self, name: str) -> None:
         options: Command = ["replica", "--upstream", get_url(ORIGINS[0])] if name in REPLICAS else [
@@ -53,13 +59,13 @@ class OriginGroup:
             *(["--standby"] if name == ORIGINS[1] else [])]
         (self.group.log_directory / f"{name}.log").unlink(missing_ok=True)
         self.group.start_server(name, self._namespaces[name].wrap_command([
-            self.binary, *options, self.directory / name, "--listen", f"{ADDRESSES[name]}:8000",
+            self.binary, *options, self.get_directory(name), "--listen", f"{ADDRESSES[name]}:8000",
             "--trust", self.keys / "root.pub"]))
 
     def kill_server(self, name: str, erases_disk: bool = False) -> None:
         wait_until(lambda: self.group.send_signal(name, signal.SIGKILL) == 0, f"{name} to exit")
         if erases_disk:
-            shutil.rmtree(self.directory / name)
+            shutil.rmtree(self.get_directory(name))
 
     def signal_links(self, name: str, signal_number: int) -> None:
         for index, link in enumerate(self._links):

@@ -22,17 +22,24 @@ from .workspace import Workspace
 TEAM_COUNT = 10
 PUBLISH_INTERVAL_S = 1
 MIN_STEP_S = 10
+MIN_FILE_BYTES = 32  # Shorter files would often have the same content.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--binary", type=Path, default=workspace.BUILD_DIRECTORY / "zenith")
     parser.add_argument("--files", type=int, default=100_000_000,
                         help="distinct files of all teams together (default: %(default)s)")
-    parser.add_argument("--mean-file-size", type=int, default=64, metavar="BYTES")
+    parser.add_argument("--packages", type=int, default=5,
+                        help="that each team imports one after another (default: %(default)s)")
+    parser.add_argument("--mean-file-size", type=int, default=16, metavar="BYTES",
+                        help=f"before each file is extended to {MIN_FILE_BYTES} bytes")
     parser.add_argument("--wan-rtt-ms", type=float, default=20, help="to each replica")
     parser.add_argument("--wan-mbit", type=float, default=200, help="to each replica")
     parser.add_argument("--lan-rtt-ms", type=float, default=1, help="from the publishers")
     parser.add_argument("--lan-mbit", type=float, default=1000, help="from the publishers")
+    parser.add_argument("--second-directory", type=Path, metavar="DIRECTORY",
+                        help="an empty directory on another file system, for the standby and "
+                             "one replica, which need 40%% of the space")
     workspace.add_arguments(parser)
 
 
@@ -89,22 +96,35 @@ class Teams:
 
 
 def publish_release(paths: Workspace, servers: OriginGroup, arguments: argparse.Namespace,
-                    team: int, release: int) -> None:
-    generator = [paths.tool, "generate", "-", f"--files={arguments.files // TEAM_COUNT}",
-                 f"--seed={team + 1}", f"--mean-file-size={arguments.mean_file_size}",
-                 f"--release={release}"]
-    publisher = servers.build_command("publish", "-", "--path", f"team{team}/v{release}",
-                                      "--threads=2", "--quiet")
-    run_checked(["bash", "-o", "pipefail", "-c",
+                    team: int, package: int, release: int) -> None:
+    generator = [paths.tool, "generate", "-",
+                 f"--files={arguments.files // TEAM_COUNT // arguments.packages}",
+                 f"--seed={package * TEAM_COUNT + team + 1}", f"--min-file-size={MIN_FILE_BYTES}",
+                 f"--mean-file-size={arguments.mean_file_size}", f"--release={release}"]
+    publisher = servers.build_command("publish", "-", "--threads=2", "--quiet",
+                                      "--path", f"team{team}/package{package}/v{release}")
+    # A team's build machine takes no CPU time from the servers.
+    run_checked(["nice", "-n19", "bash", "-o", "pipefail", "-c",
                  " | ".join(shlex.join(map(str, words)) for words in (generator, publisher))])
+
+
+def import_packages(paths: Workspace, servers: OriginGroup, arguments: argparse.Namespace,
+                    team: int) -> None:
+    for package in range(arguments.packages):
+        publish_release(paths, servers, arguments, team, package, 1)
 
 
 def measure_maintenance(teams: Teams, servers: OriginGroup) -> None:
     secret = f"team0/small/{teams.confirmed_names[0].pop()}"
-    for step, *arguments in (("cp", "team0/v1", "team0/copy"), ("rm", "team0/v2"),
-                             ("purge", secret, "--quick", "--timeout=1h"), ("gc", "--keep=1m")):
+    commands = {
+        "cp": ["cp", "team0/package0/v1", "team0/copy"],
+        "cp over a release": ["cp", "team0/package0/v2", "team0/copy", "--allow=overwrite"],
+        "rm": ["rm", "team0/package0/v2"],
+        "purge": ["purge", secret, "--quick", "--timeout=1h"],
+        "gc": ["gc", "--keep=1m"]}
+    for step, command in commands.items():
         with teams.measure_step(step):
-            run_checked(servers.build_command(step, *arguments))
+            run_checked(servers.build_command(*command))
     with teams.measure_step("rolling restart"):
         for replica in REPLICAS:
             servers.group.stop_roles([replica])
@@ -166,15 +186,15 @@ def run_command(arguments: argparse.Namespace) -> None:
             pass
         with teams.measure_step("ten imports"), \
                 concurrent.futures.ThreadPoolExecutor(TEAM_COUNT) as executor:
-            list(executor.map(lambda team: publish_release(paths, servers, arguments, team, 1),
+            list(executor.map(lambda team: import_packages(paths, servers, arguments, team),
                               range(TEAM_COUNT)))
         print_measurement("zenith", "size", {
             "files": arguments.files,
             "index_keys": servers.get_metric(ORIGINS[0], "zenith_origin_index_keys"),
-            "stored_bytes": get_directory_bytes(servers.directory / ORIGINS[0] / "objects"),
+            "stored_bytes": get_directory_bytes(servers.get_directory(ORIGINS[0]) / "objects"),
             "origin_memory_mb": group.get_peak_memory_bytes()[ORIGINS[0]] / 2**20})
         with teams.measure_step("next release"):
-            publish_release(paths, servers, arguments, 0, 2)
+            publish_release(paths, servers, arguments, 0, 0, 2)
         measure_maintenance(teams, servers)
         teams.check_confirmed_files(measure_takeovers(teams, servers))
         measure_recovery(servers)

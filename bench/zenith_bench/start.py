@@ -2,6 +2,7 @@
 
 import argparse
 import concurrent.futures
+import contextlib
 import signal
 import sys
 import threading
@@ -96,7 +97,8 @@ def verify_files(deployed: Deployment, job: Job) -> None:
 
 
 def measure_states(deployed: Deployment, job: Job, previous_job: Job | None,
-                   arguments: argparse.Namespace) -> dict[str, dict[str, float]]:
+                   arguments: argparse.Namespace,
+                   running_job_count: int = 0) -> dict[str, dict[str, float]]:
     """Returns the measurement of each requested state."""
     states = arguments.state or STATES
     measurements = {}
@@ -112,7 +114,10 @@ def measure_states(deployed: Deployment, job: Job, previous_job: Job | None,
         if state == "cold-proxy" and arguments.fault:
             threading.Timer(arguments.fault_time, deployed.site.group.send_signal,
                             ("proxy-0", FAULT_SIGNALS[arguments.fault])).start()
-        measurements[state] = measure_storm(deployed, storm_workers, job, arguments.window)
+        with contextlib.ExitStack() as running_jobs:
+            for worker in storm_workers * running_job_count:
+                running_jobs.enter_context(worker.run_busy_loop())
+            measurements[state] = measure_storm(deployed, storm_workers, job, arguments.window)
     if not any(measurement["failed_jobs"] for measurement in measurements.values()):
         verify_files(deployed, job)
     return {state: measurements[state] for state in states}

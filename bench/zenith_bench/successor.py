@@ -7,8 +7,10 @@ import statistics
 import sys
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
-from . import release_pairs, results, start, workers, workspace
+from . import profiles, release_pairs, results, start, workers, workspace
+from .cvmfs import Cvmfs
 from .deployment import Deployment, deploy_system
 from .jobs import Job
 from .processes import BenchmarkError
@@ -22,6 +24,9 @@ from .zenith import Zenith
 SCENARIOS = ["no-history", "seen", "cached", "unseen", "other-site"]
 # The time for a report to reach the origin, and for what was learned to come back.
 REPORT_DELAY_S = 3
+# With the pair and the label, these options identify a history that --keep-history has cached.
+HISTORY_OPTIONS = ["files", "variants", "all_programs", "repack", "repack_predecessor", "proxies",
+                   "publish_delay"]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -39,6 +44,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="from the publish to the first job (default: %(default)s)")
     parser.add_argument("--repack", action="store_true",
                         help="run the earlier jobs on the release itself, then `zenith repack` it")
+    parser.add_argument("--keep-history", action="store_true",
+                        help="cache the servers' state for later commands with the same pair and "
+                             "label; with --repeats 0, only prepare it")
+    parser.add_argument("--running-jobs", type=int, default=0, metavar="COUNT",
+                        help="CPU-bound processes on each worker's cores during the measured job")
+    parser.add_argument("--file-bundles", action="store_true",
+                        help="give CernVM-FS file bundles; the pair must have a single program")
     start.add_fault_arguments(parser)
     start.add_comparison_arguments(parser)
 
@@ -60,12 +72,9 @@ def run_history(deployed: Deployment, history_jobs: list[Job], round_count: int 
             shutil.rmtree(worker.directory, ignore_errors=True)
 
 
-def prepare_history(paths: workspace.Workspace, system: System, pair: ReleasePair,
-                    arguments: argparse.Namespace) -> None:
-    """Leaves `system` in its state of --publish-delay seconds after the new release's publish."""
+def create_site_history(paths: workspace.Workspace, system: Zenith, pair: ReleasePair,
+                        arguments: argparse.Namespace) -> None:
     new_tree = pair.new_jobs[0].tree
-    if not isinstance(system, Zenith):
-        return system.publish_tree(new_tree)
     history_jobs = pair.new_jobs if arguments.repack else pair.old_jobs
     system.publish_tree(history_jobs[0].tree)
     with deploy_system(paths, system, arguments) as deployed:
@@ -81,9 +90,37 @@ def prepare_history(paths: workspace.Workspace, system: System, pair: ReleasePai
             system.repack_release(deployed.site, new_tree.releases[0])
         time.sleep(arguments.publish_delay)
         pushed_bytes = deployed.site.network.get_counters()["wan_bytes"] - wan_bytes
-        print(f"{system.label}: the proxy fetched {pushed_bytes / 1e6:.0f} MB of {new_tree.name} "
+        print(f"{system.label}: the proxy fetched {pushed_bytes / 1e6:.1f} MB of {new_tree.name} "
               "before its first job")
         system.save_site(deployed.site)
+
+
+def select_cached_history(paths: workspace.Workspace, system: Zenith, pair: ReleasePair,
+                          arguments: argparse.Namespace) -> None:
+    def save_history(directory: Path) -> None:
+        create_site_history(paths, system, pair, arguments)
+        system.repository.parent.rename(directory)
+
+    options = "-".join(str(getattr(arguments, name)) for name in HISTORY_OPTIONS)
+    name = f"histories/{arguments.case}-{pair.new_jobs[0].tree.name}-{options}-{system.label}"
+    system.select_repository(
+        paths.get_cached(name, save_history, arguments.republish) / "repository")
+
+
+def prepare_history(paths: workspace.Workspace, system: System, pair: ReleasePair,
+                    arguments: argparse.Namespace) -> None:
+    """Leaves `system` in its state of --publish-delay seconds after the new release's publish."""
+    old_job, new_job = pair.old_jobs[0], pair.new_jobs[0]
+    if isinstance(system, Cvmfs):
+        system.publish_successor(old_job.tree, new_job.tree)
+        for job in (old_job, new_job) if arguments.file_bundles else ():
+            profiles.publish_file_bundles(paths, system, job)
+    elif not isinstance(system, Zenith):
+        system.publish_tree(new_job.tree)
+    elif arguments.keep_history:
+        select_cached_history(paths, system, pair, arguments)
+    else:
+        create_site_history(paths, system, pair, arguments)
 
 
 def measure_scenario(paths: workspace.Workspace, systems: list[System], pair: ReleasePair,
@@ -96,8 +133,8 @@ def measure_scenario(paths: workspace.Workspace, systems: list[System], pair: Re
             if isinstance(system, Zenith):
                 system.restores_proxy_caches = scenario != "other-site"
             with deploy_system(paths, system, arguments) as deployed:
-                measurement = start.measure_states(deployed, job, previous_job,
-                                                   arguments)["cold-proxy"]
+                measurement = start.measure_states(deployed, job, previous_job, arguments,
+                                                   arguments.running_jobs)["cold-proxy"]
             print(f"{arguments.case}, {scenario}, {job.name}, {system.label}: "
                   f"{measurement['p99_s']:.2f} s, {measurement['lan_bytes'] / 1e6:.0f} MB",
                   file=sys.stderr)
@@ -129,6 +166,9 @@ def run_command(arguments: argparse.Namespace) -> None:
     records: list[results.Record] = []
     for arguments.case in arguments.pair:
         pair = release_pairs.create_pair(paths, arguments.case, arguments)
+        if arguments.file_bundles and len(pair.new_jobs) > 1:
+            raise BenchmarkError(f"--file-bundles needs a pair with one program, but "
+                                 f"{arguments.case} has {len(pair.new_jobs)}")
         systems = start.create_systems(paths, arguments)
         has_history = False
         for scenario in sorted(arguments.scenario or SCENARIOS, key=SCENARIOS.index):

@@ -1,4 +1,4 @@
-"""The named cases behind the tables of docs/performance.md."""
+"""Named cases of `start`, which `report` compares with their targets."""
 
 import argparse
 import concurrent.futures

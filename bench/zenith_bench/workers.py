@@ -2,6 +2,7 @@
 
 import argparse
 import concurrent.futures
+import contextlib
 import dataclasses
 import math
 import os
@@ -10,6 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from .jobs import Job, build_job_environment
@@ -80,6 +82,16 @@ class Worker:
         if self._is_mounted:
             subprocess.run(["umount", "--lazy", "--no-canonicalize", self.mount_point], check=False)
             self._is_mounted = False
+
+    @contextlib.contextmanager
+    def run_busy_loop(self) -> Iterator[None]:
+        """Runs one CPU-bound process on this worker's cores during the `with` block."""
+        with subprocess.Popen([*self._affinity, "sh", "-c", "while :; do :; done"],
+                              start_new_session=True) as child:
+            try:
+                yield
+            finally:
+                child.kill()
 
     def run_command(self, prefix: Path, command: Command, expected_output: str | None = None,
                     launcher: Command = ()) -> float:

@@ -120,8 +120,12 @@ class Zenith(ZenithClient):
             self._published[tree.name] = self._workspace.make_directory("published") / "copy"
             with lock_path(cached):
                 clone_repository(cached, self._published[tree.name])
-        self.repository = self._published[tree.name]
-        self.root_key = self.repository / "keys" / "root.pub"
+        self.select_repository(self._published[tree.name])
+
+    def select_repository(self, repository: Path) -> None:
+        """Later deployments start from a copy of `repository` and of the proxy caches beside it."""
+        self.repository = repository
+        self.root_key = repository / "keys" / "root.pub"
 
     def _start_origin(self, group: ProcessGroup, namespace: Namespace, directory: Path) -> None:
         command: Command = [self.binary, "origin", directory / "origin", "--listen",

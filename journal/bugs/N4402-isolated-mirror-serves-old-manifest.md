@@ -18,7 +18,9 @@ A mirror stores `state/reached-quorum` once enough confirming replicas have answ
 it serves after a start only with such a quorum or a current upstream. Its status names that file, which an operator may delete to serve anyway.
 nginx-replica.conf passes `/manifest` to the replica, since the stored file bypassed every such rule.
 
-Open: a mirror that has never reached a quorum, as behind a firewall or of an origin without replicas, still serves its stored manifest.
+Open: a mirror that has never reached a quorum, as behind a firewall or of an origin without replicas, still serves its stored manifest. So does
+a web server that serves the file `manifest`. No Zenith program answers there, and deleting the file at a shutdown would miss a crash. A mount cannot
+tell that manifest from the newest one while the origin is down, when it must still start.
 
 ## Failed attempts
 

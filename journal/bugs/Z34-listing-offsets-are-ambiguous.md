@@ -43,6 +43,12 @@ gets `ESTALE`.
 Offsets are finite, and the mount has no directory handles. So a listing is still ambiguous if it pauses for 32,768 switches, or if it
 began during a switch, pauses for 1,024, loses its record, and a later listing of that directory gets the same 16 bits.
 
+No encoding removes that. The offset is all that the request says about its listing, a 32-bit program needs it to fit 31 bits, and the daemon is not
+told when a listing ends. So either an offset is reused, or new listings fail once the offsets are used up. Directory handles would not carry the
+revision either: the kernel keeps one cache of a directory's pages for all its handles, and continues a listing from it without a request. Handles without that
+cache would be exact, and were not built: they apply to the whole mount, so each listing, also of a pinned job, would cost at least two requests.
+For a file, [such requests](../fuse-requests.md) took an `open` from 5.5 to 96 µs.
+
 ## Tests
 
 `RevisionSwitchTest.ListingThatBeginsDuringSwitchNeverContinuesInAnotherRevision` and `InodeTableTest.PreviousListingIsFoundHoweverOldItIs`.

@@ -71,6 +71,39 @@ crosses the mount point again.
 Not built: holding the lookups of changed links until every older walk has ended. The end of a walk is known only once its thread sleeps or
 has had 20 ms of CPU time, which took 8 s for one starved process, and every program that uses such a link would wait meanwhile.
 
+## Why the `ENOMEM` stays
+
+The stalled thread sends one request: the revalidation of the added directory. [An experiment](../experiments/revalidation_replies.py) tried
+every reply to it.
+
+| Reply | Linux 5.10 and 6.1 | 7.3 |
+|---|---|---|
+| Errors that detach the mounts below the directory, of 511 | 509 | 4 |
+| `ESTALE`, the only error that restarts a walk | Detaches | Detaches |
+| Errors that keep the mounts | `ENOMEM`, `EINTR` | All but `ENOENT`, `ESTALE`, `ENOTCONN` and `ECONNABORTED` |
+
+Each error that keeps the mounts reaches the program. So the attempt was to reply with success, and to restart the walk in the `GETATTR` of the
+added directory, for the calls that always send one. That restarted `stat` and `open`, but not `open` with `O_PATH`. With a tmpfs on the
+directory it restarted none of the three: the walk crosses into the mount without a request, and returns content through a link of the old revision.
+A look at the thread's mount table would race with that step. The attempt thus trades a rare failure for a rarer wrong result, and was not adopted.
+
+What remains is to prevent the state. That is the wait for every runnable thread, which broke the bound on freshness (above). Waiting only for
+threads whose `/proc/TID/stack` shows a path walk was not built. It needs root, a walk in any other file system would delay the switch, and the stack
+of a thread that is on a CPU is unreliable, so the refusal would still be needed.
+
+## Why the remaining assumptions have no fix
+
+FUSE reports neither the start nor the end of a walk. Each case has a twin that looks the same to the daemon and lasts for good, so treating it as a
+running walk would end caching or switches for good.
+
+| Case | Its twin |
+|---|---|
+| A walk uses over 20 ms of CPU time | A job that computes, and never sleeps. Any larger limit has the same gap. |
+| An unreadable process 1 is in a walk | An idle one, as on the test machine |
+| An unlisted call sleeps interruptibly in a walk, and its stack is unreadable | Any daemon that waits in an unlisted call |
+| An anonymous caller stalls on Linux 6.19 to 7.1 | One that has stored its reply: the kernel names no thread, and offers no barrier |
+| A thread is stalled after a permission check for over 16 switches | One that sleeps in an unreadable call. Refusing whatever is not compared would give its next new walk `ENOMEM` at unchanged directories, and comparing without a limit costs each lookup a catalog per switch. |
+
 ## Cost
 
 A starved reader of the live tree postpones a switch. Until the old walks have ended, each path through the parent costs a request, and one through the added directory another.

@@ -319,9 +319,12 @@ Status RevisionIndex::RetainReplacedObjects(const ObjectLoader& loader, const Ob
   EditBatch batch;
   for (const ObjectRef& object : objects) {
     // A file that uses `object` as its pack makes every version keep it without decoding it.
-    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, loader(object));
     const auto size = static_cast<uint32_t>(std::min<uint64_t>(object.size, kMaxBlockContentBytes));
-    const Hash hash = ComputeHash(std::string_view(bytes).substr(0, size));
+    Hash hash = object.hash;
+    if (size < object.size) {
+      ZENITH_ASSIGN_OR_RETURN(const std::string bytes, loader(object));
+      hash = ComputeHash(std::string_view(bytes).substr(0, size));
+    }
     batch.AddEdit({kReplacedDirectory, GetRevisionName(last_revision), object.hash.ToHex()},
                   Entry{.size = size,
                         .content_hash = hash,

@@ -10,14 +10,19 @@
 #include "cli/client_options.h"
 #include "export/file_export.h"
 #include "export/store_export.h"
+#include "export/tree_verifier.h"
 
 namespace zenith {
 namespace {
+
+// An export resumes with the newer manifest if a purge or gc has deleted an object that it needs.
+constexpr int kMaxAttemptCount = 8;
 
 struct ExportCommandOptions {
   BrowseOptions source;
   ExportOptions output;
   std::string format;
+  bool should_verify = false;
   bool json = false;
 };
 
@@ -55,6 +60,10 @@ Status ValidateExportOptions(const ExportCommandOptions& options) {
     return InvalidArgumentError("--compression needs --format squashfs");
   if (!output.link_directory.empty() && options.format != "tree")
     return InvalidArgumentError("--link-dest needs --format tree");
+  if (options.should_verify && (options.format != "tree" || !output.link_directory.empty())) {
+    return InvalidArgumentError(
+        "--verify needs --format tree, also for a mounted image, and excludes --link-dest");
+  }
   if ((output.variants.is_enabled || !output.keeps_extended_attributes) &&
       options.format == "store")
     return InvalidArgumentError("give --variant and --no-xattrs to the mounts of a store");
@@ -87,9 +96,15 @@ StatusOr<ExportResult> WriteExport(const ExportCommandOptions& command_options) 
   if (!options.link_directory.empty()) ZENITH_RETURN_IF_ERROR(CheckLinkDirectory(options));
   ProgressPrinter printer;
   options.on_progress = std::bind_front(&ProgressPrinter::PrintProgress, &printer);
-  if (command_options.format == "store") return ExportStore(options);
-  return ExportFiles(options,
-                     command_options.format == "tree" ? FileFormat::kTree : FileFormat::kSquashfs);
+  if (command_options.should_verify) return VerifyTree(options);
+  const std::string& format = command_options.format;
+  for (int attempt_count = 1;; ++attempt_count) {
+    StatusOr<ExportResult> result =
+        format == "store"
+            ? ExportStore(options)
+            : ExportFiles(options, format == "tree" ? FileFormat::kTree : FileFormat::kSquashfs);
+    if (!absl::IsAborted(result.status()) || attempt_count == kMaxAttemptCount) return result;
+  }
 }
 
 Status RunExport(const ExportCommandOptions& options) {
@@ -100,6 +115,10 @@ Status RunExport(const ExportCommandOptions& options) {
     fmt::print("{}\n", SerializeJson({{"revision", result.revision},
                                       {"fetched_bytes", result.fetched_bytes},
                                       {"linked_files", result.linked_file_count}}));
+    return OkStatus();
+  }
+  if (options.should_verify) {
+    fmt::print("{} equals revision {}\n", Quote(options.output.output_path), result.revision);
     return OkStatus();
   }
   fmt::print("exported revision {} to {}: {} fetched{}\n", result.revision,
@@ -136,6 +155,8 @@ const CommandRegistration kRegistration(
                      "Hard-link the unchanged files of this earlier tree instead of fetching them")
           .SetValueName("DIR")
           .RejectEmptyValue();
+      command.AddFlag("--verify", options->should_verify,
+                      "Only compare TARGET, a tree or a mounted image, with its signed revision");
       command.AddChoiceOption("--compression", output.compression, {"gzip", "zstd"},
                               "Of an image: gzip by default; zstd is faster and smaller, but not "
                               "every kernel reads it");

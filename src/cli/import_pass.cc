@@ -31,10 +31,12 @@ class ImportPass {
                      base.source->revision > manifest.revision
                          ? fmt::format(", and the server has only {}", manifest.revision)
                          : "");
-          if (base.record.revision == store.origin().base_manifest().revision) last_import = base;
+          last_import = base;
           return OkStatus();
         }));
-    if (last_import) ZENITH_RETURN_IF_ERROR(RepeatCommit(*last_import));
+    if (last_import && !options_.run.commit.client.dry_run) {
+      ZENITH_RETURN_IF_ERROR(WaitForConfirmation(*last_import, plan.last_publish_id));
+    }
     for (const ImportStep& step : plan.steps) ZENITH_RETURN_IF_ERROR(ImportRevision(step));
     ZENITH_RETURN_IF_ERROR(CommitTags(plan.tag_operations));
     return ImportResult{exit_code_, std::move(plan.problems)};
@@ -108,8 +110,10 @@ class ImportPass {
     return run;
   }
 
-  Status PublishChange(PublishRunOptions run, const PathChange& change) {
-    ZENITH_ASSIGN_OR_RETURN(exit_code_, RunPublish(run, change));
+  // A later confirmation does not clear kExitUnconfirmed: the origin may have lost that revision.
+  Status RecordExitCode(const StatusOr<int>& exit_code) {
+    ZENITH_RETURN_IF_ERROR(exit_code.status());
+    exit_code_ = std::max(exit_code_, *exit_code);
     return OkStatus();
   }
 
@@ -121,10 +125,11 @@ class ImportPass {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
       return open(std::move(context));
     };
-    return PublishChange(std::move(run),
-                         {.type = PathChange::Type::kOverlay,
-                          .path = JoinTreePaths(options_.path, TreePath{kCheckpointDirectory}),
-                          .open_source = open_source});
+    // A checkpoint needs no confirmation, because its loss costs only downloads.
+    const PathChange change{.type = PathChange::Type::kOverlay,
+                            .path = JoinTreePaths(options_.path, TreePath{kCheckpointDirectory}),
+                            .open_source = open_source};
+    return RunPublish(run, change).status();
   }
 
   Status WriteCatalogs(const SourceRevision& source, const std::vector<NestedCatalog>& catalogs) {
@@ -149,7 +154,7 @@ class ImportPass {
   }
 
   Status ImportRevision(const ImportStep& step) {
-    const SourceRevision& source = step.source;
+    SourceRevision source = step.source;
     fmt::print(stderr, "importing revision {} of {}\n", source.revision,
                Quote(source.repository_name));
     std::optional<CatalogRef> old_root;
@@ -157,6 +162,8 @@ class ImportPass {
     ZENITH_RETURN_IF_ERROR(
         ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
           ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
+          source.lacks_metadata =
+              store.origin().base_manifest().format_version < kMetadataFormatVersion;
           if (base.source) old_root = {base.source->root_catalog};
           if (!IsDirectory(base.checkpoints.get())) return OkStatus();
           return store.reader().ListDirectory(*base.checkpoints, 0, [&](const Entry& entry) {
@@ -177,23 +184,40 @@ class ImportPass {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
       return OpenRevisionSource(std::move(context), {source.root_catalog});
     };
-    return PublishChange(std::move(run), {.path = options_.path, .open_source = open_source});
+    return RecordExitCode(
+        RunPublish(run, PathChange{.path = options_.path, .open_source = open_source}));
+  }
+
+  // Waits until `base` and the later commits of the import, up to `last_publish_id`, are confirmed.
+  Status WaitForConfirmation(const ImportBase& base, const std::string& last_publish_id) {
+    CommitOptions commit = options_.run.commit;
+    commit.client.publish_id = base.record.publish_id;
+    ZENITH_ASSIGN_OR_RETURN(auto origin, BeginSession(commit, {options_.path}));
+    ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(*origin, origin->base_manifest()));
+    if (record && record->revision == origin->base_manifest().revision) {
+      return RepeatCommit(*origin, base);
+    }
+    // After other commits, the operations may differ. A commit without an effect follows instead,
+    // which later passes repeat.
+    const std::string id_prefix = GetPublishIdPrefix(options_.path) + "confirm-";
+    commit.client.publish_id = last_publish_id.starts_with(id_prefix)
+                                   ? last_publish_id
+                                   : id_prefix + EncodeHex(GenerateRandomBytes(8));
+    ZENITH_ASSIGN_OR_RETURN(origin, BeginSession(commit));
+    const Operation operation = Operation::MakeSetTag(GetImportTag(options_.path),
+                                                      base.record.revision, /*overwrite=*/false);
+    return RecordExitCode(CommitAndPrint(*origin, {operation}, commit.json));
   }
 
   // The origin recognizes the publish id and the operations, and reads none of their content.
-  Status RepeatCommit(const ImportBase& base) {
-    CommitOptions commit = options_.run.commit;
-    commit.client.publish_id = base.record.publish_id;
-    ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit, {options_.path}));
-    ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(*origin, origin->base_manifest()));
-    if (!record) return OkStatus();  // Another publisher made it.
-    const DraftStore store(*origin);
+  Status RepeatCommit(OriginClient& origin, const ImportBase& base) {
+    const DraftStore store(origin);
     ZENITH_ASSIGN_OR_RETURN(
         const auto index,
-        RevisionIndex::Open(store.reader(), origin->base_manifest().revision_index));
-    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(*record));
+        RevisionIndex::Open(store.reader(), origin.base_manifest().revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(base.record));
     PublishRunOptions run = MakeRunOptions();
-    run.commit = commit;
+    run.commit.client.publish_id = base.record.publish_id;
     for (const RecordedOperation& operation : log.operations) {
       if (operation.type == Operation::Type::kSetTag) run.publish.tags.push_back(operation.tag);
     }
@@ -201,7 +225,8 @@ class ImportPass {
       return OpenRevisionSource({cache_, draft.reader(), base, [](auto&...) { return OkStatus(); }},
                                 {base.source->root_catalog});
     };
-    return PublishChange(std::move(run), {.path = options_.path, .open_source = open_source});
+    return RecordExitCode(
+        RunPublish(run, PathChange{.path = options_.path, .open_source = open_source}));
   }
 
   Status CommitTags(std::span<const Operation> operations) {
@@ -210,8 +235,8 @@ class ImportPass {
       operations = operations.subspan(batch.size());
       const CommitOptions commit = MakeRunOptions().commit;
       ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit));
-      ZENITH_ASSIGN_OR_RETURN(exit_code_,
-                              CommitAndPrint(*origin, {batch.begin(), batch.end()}, commit.json));
+      ZENITH_RETURN_IF_ERROR(
+          RecordExitCode(CommitAndPrint(*origin, {batch.begin(), batch.end()}, commit.json)));
     }
     return OkStatus();
   }

@@ -21,7 +21,7 @@ struct ImportOptions {
 };
 
 struct ImportResult {
-  int exit_code = 0;  // Of the last commit, whose confirmation covers the earlier ones.
+  int exit_code = 0;  // kExitUnconfirmed if any commit other than a checkpoint was unconfirmed.
   std::vector<std::string> problems;  // See ImportPlan.
 };
 

@@ -86,6 +86,7 @@ nlohmann::json DescribeTrace(const TraceSet& set, size_t trace_index) {
           {"last_report", FormatUnixTime(trace.attributes.last_report_unix_seconds)},
           {"exact", trace.attributes.is_exact},
           {"page_exact", trace.attributes.is_page_exact},
+          {"sampled", trace.attributes.is_sampled},
           {"truncated", trace.attributes.is_truncated},
           {"steps", trace.steps.size()},
           {"files", files.size()},
@@ -162,12 +163,12 @@ Status ShowRelease(const TraceOptions& options) {
            fmt::format(kRow, "TRACE", "ID", "REPORTS", "LAST REPORT", "EXACT", "FILES", "READ",
                        "FIRST FILE");
     for (int row_number = 0; const nlohmann::json& trace : release["traces"]) {
-      text += fmt::format(kRow, ++row_number, trace["id"].get<std::string>(),
-                          trace["reports"].get<uint64_t>(), trace["last_report"].get<std::string>(),
-                          trace["exact"] ? "yes" : "no", trace["files"].get<uint64_t>(),
-                          FormatByteSize(trace["bytes"]),
-                          QuoteIfNeeded(trace["first_file"].get<std::string>()) +
-                              (trace["truncated"] ? " (truncated)" : ""));
+      text += fmt::format(
+          kRow, ++row_number, trace["id"].get<std::string>(), trace["reports"].get<uint64_t>(),
+          trace["last_report"].get<std::string>(), trace["exact"] ? "yes" : "no",
+          trace["files"].get<uint64_t>(), FormatByteSize(trace["bytes"]),
+          QuoteIfNeeded(trace["first_file"].get<std::string>()) +
+              (trace["sampled"] ? " (sampled)" : "") + (trace["truncated"] ? " (truncated)" : ""));
     }
   }
   ZENITH_RETURN_IF_ERROR(WriteOutput(text));

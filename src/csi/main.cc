@@ -89,6 +89,12 @@ class RegistrationService final : public registration::Registration::Service {
   }
 };
 
+// Returns 0 if `path` is absent.
+ino_t GetInodeNumber(const std::string& path) {
+  struct stat attributes = {};
+  return stat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+}
+
 int RunPlugin(int argument_count, char** arguments) {
   std::string socket_path = "/var/lib/kubelet/plugins_registry/zenith.sock";
   std::string node_name;
@@ -115,13 +121,15 @@ int RunPlugin(int argument_count, char** arguments) {
     LogError("cannot listen on {}", Quote(socket_path));
     return EXIT_FAILURE;
   }
+  const ino_t socket_inode = GetInodeNumber(socket_path);
   fmt::print("listening on {}\n", socket_path);
   std::fflush(stdout);
   const sigset_t signals = MakeSignalSet({SIGINT, SIGTERM});
   int signal_number = 0;
   sigwait(&signals, &signal_number);
+  // A successor that has started early has replaced the socket.
+  if (GetInodeNumber(socket_path) == socket_inode) unlink(socket_path.c_str());
   // A shutdown would wait for calls on a mount that does not answer, and the kubelet repeats those.
-  unlink(socket_path.c_str());
   _exit(EXIT_SUCCESS);
 }
 

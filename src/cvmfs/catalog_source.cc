@@ -117,7 +117,8 @@ class CatalogSource : public Source {
 
   StatusOr<EntryPtr> FindImportedTree(const CatalogRef& ref, const Position& position) const {
     const CatalogRef* old_ref = position.old_entry ? position.old_entry->nested_catalog : nullptr;
-    if (old_ref != nullptr && old_ref->hash == ref.hash && IsDirectory(position.base.get())) {
+    if (old_ref != nullptr && old_ref->hash == ref.hash && IsDirectory(position.base.get()) &&
+        !context_.base.needs_metadata) {
       return position.base;
     }
     return context_.reader.LookUpPath(context_.base.checkpoints, TreePath{ref.hash.ToString()});

@@ -37,13 +37,14 @@ std::optional<SourceRevision> SourceRevision::Parse(const std::string& message) 
   }
   const StatusOr<ContentHash> hash = ContentHash::Parse(fields["catalog"].get<std::string>());
   if (!hash.ok()) return std::nullopt;
-  return SourceRevision{fields["cvmfs"], fields["revision"], *hash};
+  return SourceRevision{fields["cvmfs"], fields["revision"], *hash, fields["format"] == 1};
 }
 
 std::string SourceRevision::FormatMessage() const {
-  return nlohmann::ordered_json{
-      {"cvmfs", repository_name}, {"revision", revision}, {"catalog", root_catalog.ToString()}}
-      .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  nlohmann::ordered_json fields = {
+      {"cvmfs", repository_name}, {"revision", revision}, {"catalog", root_catalog.ToString()}};
+  if (lacks_metadata) fields["format"] = 1;
+  return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 std::string GetImportTag(const TreePath& path) {
@@ -67,6 +68,8 @@ StatusOr<ImportBase> ImportBase::Load(const DraftStore& store, const TreePath& p
     }
   }
   if (base.source) {
+    base.needs_metadata = base.source->lacks_metadata &&
+                          store.origin().base_manifest().format_version >= kMetadataFormatVersion;
     ZENITH_ASSIGN_OR_RETURN(EntryPtr root, reader.LoadRoot(base.record.root));
     ZENITH_ASSIGN_OR_RETURN(base.tree, reader.LookUpPath(std::move(root), path));
   }

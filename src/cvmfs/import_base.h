@@ -22,6 +22,7 @@ struct SourceRevision {
   std::string repository_name;
   uint64_t revision = 0;
   ContentHash root_catalog;
+  bool lacks_metadata = false;  // It was imported into format version 1.
 };
 
 // Returns the tag that names the latest import to `path`, and so keeps it from expiring.
@@ -37,6 +38,7 @@ struct ImportBase {
   RevisionRecord record;                 // Likewise.
   EntryPtr tree;                         // Has the content of `source`, or is null.
   EntryPtr checkpoints;                  // kCheckpointDirectory, or null.
+  bool needs_metadata = false;  // The format now holds links and attributes, which `tree` lacks.
   std::optional<TreePath> changed_path;  // One that another command has changed since.
 };
 

@@ -18,11 +18,13 @@ StatusOr<std::unique_ptr<ExportSource>> ExportSource::Open(const ExportOptions& 
   FetcherOptions fetch = options.fetch;
   ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, options.trusted_root));
   ZENITH_ASSIGN_OR_RETURN(source->fetcher_, CreateReaderFetcher(fetch, &source->source_store_));
-  ZENITH_ASSIGN_OR_RETURN(
-      source->manifest_,
-      FetchLatestManifest(*source->fetcher_, options.trusted_root,
-                          {.bypass_cache = true, .timeout = options.fetch.timeout}));
+  ZENITH_ASSIGN_OR_RETURN(source->manifest_, source->FetchManifest());
   return source;
+}
+
+StatusOr<VerifiedManifest> ExportSource::FetchManifest() const {
+  return FetchLatestManifest(*fetcher_, options_.trusted_root,
+                             {.bypass_cache = true, .timeout = options_.fetch.timeout});
 }
 
 TreeReader ExportSource::MakeReader() {
@@ -39,6 +41,13 @@ StatusOr<std::string> ExportSource::LoadObject(const ObjectRef& object) {
     if (std::optional<std::string> bytes = store_->Find(object)) return *std::move(bytes);
   }
   StatusOr<std::string> bytes = fetcher_->GetObject(object);
+  if (absl::IsNotFound(bytes.status()) && !is_store()) {
+    const StatusOr<VerifiedManifest> latest = FetchManifest();
+    if (latest.ok() && latest->manifest.revision > manifest_.manifest.revision) {
+      return AbortedError("a purge or gc after revision {} may have deleted an object: {}",
+                          manifest_.manifest.revision, bytes.status());
+    }
+  }
   if (!bytes.ok()) return UnavailableError("{}", bytes.status());
   if (store_ != nullptr) ZENITH_RETURN_IF_ERROR(store_->Add(object, *bytes));
   return bytes;

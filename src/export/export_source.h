@@ -27,7 +27,8 @@ class ExportSource {
   // From now on, every object that is loaded is kept in `store`, and is fetched only if that lacks
   // it. `store` must outlive the loads.
   void SetStore(StoreWriter* store);
-  // Never returns kNotFound, which therefore always means an absent path or revision. Thread-safe.
+  // Never returns kNotFound, which therefore always means an absent path or revision. Returns
+  // kAborted if the object is absent and there is a newer manifest. Thread-safe.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
 
   // `name` is a number or a tag. Nullopt is the newest revision that the source has.
@@ -53,6 +54,7 @@ class ExportSource {
   void AddExtents(std::span<const Extent> extents);
   explicit ExportSource(const ExportOptions& options);
   TreeReader MakeReader();
+  StatusOr<VerifiedManifest> FetchManifest() const;
 
   const ExportOptions& options_;
   std::shared_ptr<const ExportReader> source_store_;

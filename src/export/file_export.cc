@@ -1,5 +1,6 @@
 #include "export/file_export.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -10,6 +11,7 @@
 #include "export/export_source.h"
 #include "export/file_selection.h"
 #include "export/file_sink.h"
+#include "export/pack_download.h"
 
 namespace zenith {
 namespace {
@@ -18,8 +20,8 @@ namespace fs = std::filesystem;
 
 // What the sink lacks after its reuse of files.
 struct MissingContent {
-  std::vector<bool> is_reused;  // By the index of a file.
-  std::vector<ObjectRef> packs;
+  std::vector<bool> is_reused;   // By the index of a file.
+  std::vector<ObjectRef> packs;  // In the order of their first use.
   uint64_t byte_count = 0;
 };
 
@@ -53,7 +55,7 @@ Status AddDirectoriesAndLinks(const FileSelection& selection, const VariantLinks
 // As on a mount.
 Status AddRevisionFile(const RevisionRecord& revision, FileSink& sink) {
   const Timestamp time = {revision.publish_unix_seconds};
-  const std::string path = std::string(kReservedRootName) + "/revision";
+  const std::string path = GetRevisionFilePath();
   const std::string text = fmt::format("{}\n", revision.revision);
   const Entry file = {.mode = 0444, .mtime = time, .size = text.size()};
   ZENITH_RETURN_IF_ERROR(
@@ -67,9 +69,11 @@ StatusOr<MissingContent> ReuseFiles(const FileSelection& selection, const TreeRe
                                     FileSink& sink, const ProgressCallback& on_progress) {
   Mutex mutex;
   MissingContent missing;
-  absl::flat_hash_set<ObjectRef> packs;
+  std::map<uint64_t, std::vector<ObjectRef>> packs_by_batch;
   uint64_t visited_bytes = 0;
   const auto reuse_batch = [&](uint64_t index, const std::vector<StreamedFile>& files) -> Status {
+    const uint64_t first_index = index;
+    absl::flat_hash_set<ObjectRef> packs;
     for (const auto& [path, file] : files) {
       const bool is_reused = sink.TryReuseFile(path, file);
       ZENITH_ASSIGN_OR_RETURN(const auto extents,
@@ -82,17 +86,23 @@ StatusOr<MissingContent> ReuseFiles(const FileSelection& selection, const TreeRe
       missing.byte_count += file.size;
       for (const auto& [offset, extent] : extents) {
         if (extent.block && packs.insert(extent.block->pack).second)
-          missing.packs.push_back(extent.block->pack);
+          packs_by_batch[first_index].push_back(extent.block->pack);
       }
     }
     return OkStatus();
   };
   ZENITH_RETURN_IF_ERROR(selection.VisitFiles(sink.GetMaxThreadCount(), reuse_batch));
+  absl::flat_hash_set<ObjectRef> listed_packs;
+  for (const auto& [first_index, packs] : packs_by_batch) {
+    std::ranges::copy_if(packs, std::back_inserter(missing.packs),
+                         [&](const ObjectRef& pack) { return listed_packs.insert(pack).second; });
+  }
   return missing;
 }
 
-Status WriteBatch(Fetcher& fetcher, const TreeReader& reader, std::span<const StreamedFile> files,
-                  FileSink& sink, const std::function<void(uint64_t)>& on_written) {
+Status WriteBatch(const BlockLoader& load_blocks, const TreeReader& reader,
+                  std::span<const StreamedFile> files, FileSink& sink,
+                  const std::function<void(uint64_t)>& on_written) {
   std::span<const StreamedFile> unopened = files;
   std::unique_ptr<FileSink::Writer> writer;
   uint64_t remaining_bytes = 0;
@@ -108,7 +118,7 @@ Status WriteBatch(Fetcher& fetcher, const TreeReader& reader, std::span<const St
     return OkStatus();
   };
   ZENITH_RETURN_IF_ERROR(advance());
-  return StreamContent(fetcher, reader, files, [&](std::string_view bytes) -> Status {
+  return StreamContent(load_blocks, reader, files, [&](std::string_view bytes) -> Status {
     if (bytes.empty()) return OkStatus();
     ZENITH_RETURN_IF_ERROR(writer->Write(bytes));
     remaining_bytes -= bytes.size();
@@ -117,8 +127,8 @@ Status WriteBatch(Fetcher& fetcher, const TreeReader& reader, std::span<const St
   });
 }
 
-Status WriteFiles(const FileSelection& selection, Fetcher& fetcher, const TreeReader& reader,
-                  const MissingContent& missing, FileSink& sink,
+Status WriteFiles(const FileSelection& selection, const BlockLoader& load_blocks,
+                  const TreeReader& reader, const MissingContent& missing, FileSink& sink,
                   const ProgressCallback& on_progress) {
   std::atomic<uint64_t> written_bytes = 0;
   const auto write_batch = [&](uint64_t index, std::vector<StreamedFile> batch) {
@@ -126,7 +136,7 @@ Status WriteFiles(const FileSelection& selection, Fetcher& fetcher, const TreeRe
     for (StreamedFile& file : batch) {
       if (!missing.is_reused[index++]) files.push_back(std::move(file));
     }
-    return WriteBatch(fetcher, reader, files, sink, [&](uint64_t byte_count) {
+    return WriteBatch(load_blocks, reader, files, sink, [&](uint64_t byte_count) {
       on_progress("writing files", written_bytes += byte_count, missing.byte_count);
     });
   };
@@ -136,7 +146,7 @@ Status WriteFiles(const FileSelection& selection, Fetcher& fetcher, const TreeRe
 Status MoveToTarget(const std::string& from, const std::string& target, FileFormat format,
                     const Entry& root) {
   FileSystem& files = GetRealFileSystem();
-  ZENITH_RETURN_IF_ERROR(files.SyncFileSystem(from));
+  if (format == FileFormat::kTree) ZENITH_RETURN_IF_ERROR(files.SyncFileSystem(from));
   // NFS and Lustre lack RENAME_NOREPLACE. The lock excludes other exports.
   ZENITH_RETURN_IF_ERROR(CheckTargetIsNew(target));
   ZENITH_RETURN_IF_ERROR(files.RenameFile(from, target));
@@ -157,22 +167,24 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
 
   // Whole packs are fetched once into a store, because the files of one pack may lie far apart.
   const std::string work_directory = options.output_path + ".partial";
-  const std::string output_directory = work_directory + "/output";
-  // The mksquashfs of a killed export may still write to its own output, or delete it.
-  const std::string output = output_directory + "/" + EncodeHex(GenerateRandomBytes(8));
+  const std::string output = work_directory + "/output";
+  const bool is_new_directory = CheckTargetIsNew(work_directory).ok();
   ZENITH_ASSIGN_OR_RETURN(auto store, StoreWriter::Open(work_directory));
   if (!store->previous_index().paths.empty())
     return FailedPreconditionError("{} is a store; give another --output", Quote(work_directory));
+  absl::Cleanup remove_work_directory = [&] {
+    // It has nothing from which a later export could resume.
+    if (source->is_store() && is_new_directory) RemoveTree(work_directory).IgnoreError();
+  };
   std::error_code error;  // The set-group-ID bit of a project's directory stays.
   fs::permissions(work_directory, fs::perms::group_all | fs::perms::others_all,
                   fs::perm_options::remove, error);
   if (error) return PathError("set the mode of", work_directory, error.value());
-  ZENITH_RETURN_IF_ERROR(RemoveTree(output_directory));
-  ZENITH_RETURN_IF_ERROR(GetRealFileSystem().CreateDirectories(output_directory));
-  ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<FileSink> sink,
+  ZENITH_RETURN_IF_ERROR(RemoveTree(output));
+  ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<FileSink> sink,
                           format == FileFormat::kTree
                               ? MakeTreeSink(output, options.link_directory)
-                              : StartSquashfsSink(output, *root, options.compression == "zstd"));
+                              : CreateSquashfsSink(output, options.compression == "zstd"));
   if (!source->is_store()) {
     source->SetStore(store.get());
     ZENITH_RETURN_IF_ERROR(source->LoadMetadata(root, paths).status());
@@ -183,25 +195,25 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
   ZENITH_RETURN_IF_ERROR(AddRevisionFile(revision, *sink));
   ZENITH_ASSIGN_OR_RETURN(const MissingContent missing,
                           ReuseFiles(selection, reader, *sink, options.on_progress));
-  std::unique_ptr<Fetcher> store_fetcher;
+  std::optional<PackDownload> download;
+  BlockLoader load_blocks = MakeBlockLoader(source->fetcher());
   if (!source->is_store()) {
-    ZENITH_RETURN_IF_ERROR(source->LoadPacks(missing.packs));
-    ZENITH_RETURN_IF_ERROR(store->Commit({.revisions = {{revision.revision, revision.root.hash}}},
-                                         /*should_prune=*/false));
-    ZENITH_ASSIGN_OR_RETURN(store_fetcher,
-                            CreateReaderFetcher({.replica_urls = {MakeStoreUrl(work_directory)},
-                                                 .timeout = options.fetch.pinned_timeout}));
+    load_blocks = std::bind_front(&PackDownload::LoadBlocks,
+                                  &download.emplace(*source, *store, missing.packs));
   }
-  ZENITH_RETURN_IF_ERROR(WriteFiles(selection, store_fetcher ? *store_fetcher : source->fetcher(),
-                                    reader, missing, *sink, options.on_progress));
+  ZENITH_RETURN_IF_ERROR(
+      WriteFiles(selection, load_blocks, reader, missing, *sink, options.on_progress));
+  download.reset();
   for (const auto& [path, first_path] : selection.hard_links())
     ZENITH_RETURN_IF_ERROR(sink->AddHardLink(path, first_path));
   ZENITH_RETURN_IF_ERROR(sink->Finish());
+  sink.reset();
   ZENITH_RETURN_IF_ERROR(MoveToTarget(output, options.output_path, format, *root));
-  ExportResult result = {revision.revision, source->fetcher().GetStatistics().fetched_bytes,
-                         static_cast<uint64_t>(std::ranges::count(missing.is_reused, true))};
+  ExportResult result = {revision.revision, source->fetcher().GetStatistics().fetched_bytes};
+  if (format == FileFormat::kTree)
+    result.linked_file_count = std::ranges::count(missing.is_reused, true);
+  std::move(remove_work_directory).Cancel();
   // NFS keeps a removed file in its directory while it is open.
-  store_fetcher.reset();
   store.reset();
   if (const Status status = RemoveTree(work_directory); !status.ok())
     result.warnings.emplace_back(GetMessage(status));

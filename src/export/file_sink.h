@@ -1,10 +1,13 @@
 // Where an export puts files: a directory tree, or a SquashFS image.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <memory>
 #include <string>
 
 #include "format/entry.h"
+#include "format/path.h"
 
 namespace zenith {
 
@@ -27,14 +30,14 @@ class FileSink {
 
   // Adds a symlink, or a directory before anything in it.
   virtual Status AddEntry(const std::string& path, const Entry& entry) = 0;
-  // Returns true if it has added the file without needing its content.
+  // Returns true if it has added the file without needing its content. Otherwise OpenFile follows.
   virtual bool TryReuseFile(const std::string& /*path*/, const Entry& /*file*/) { return false; }
   // `path` and `file` must outlive the result.
   virtual StatusOr<std::unique_ptr<Writer>> OpenFile(const std::string& path,
                                                      const Entry& file) = 0;
   // Call once the file or symlink `first_path` is complete.
   virtual Status AddHardLink(const std::string& path, const std::string& first_path) = 0;
-  // Completes the output. The caller makes it durable.
+  // Completes the output. An image is then durable; the caller syncs the file system of a tree.
   virtual Status Finish() = 0;
 };
 
@@ -42,12 +45,21 @@ inline uint32_t GetExportedMode(const Entry& entry) {
   return entry.is_file() ? entry.mode & 01777 : entry.mode;
 }
 
+inline bool IsAllZeros(std::string_view bytes) {
+  return bytes.starts_with('\0') && bytes.substr(1) == bytes.substr(0, bytes.size() - 1);
+}
+
+inline std::string GetRevisionFilePath() { return std::string(kReservedRootName) + "/revision"; }
+
+// Compares all but the owners. `attributes` are those of `path`. The content is hashed, because
+// anybody may have changed an exported tree.
+bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry);
+
 // Creates the directory `path`. Unless `link_directory` is empty, a file that is the same there is
 // hard-linked. Only root keeps the owners. The root directory keeps its owner's write permission.
 std::unique_ptr<FileSink> MakeTreeSink(std::string path, std::string link_directory);
 
-// Runs mksquashfs to create the file `path`. Its root directory gets only the mode of `root`.
-StatusOr<std::unique_ptr<FileSink>> StartSquashfsSink(const std::string& path, const Entry& root,
-                                                      bool uses_zstd);
+// Creates the file `path`. Equal calls of the sink give equal bytes.
+StatusOr<std::unique_ptr<FileSink>> CreateSquashfsSink(const std::string& path, bool uses_zstd);
 
 }  // namespace zenith

@@ -138,8 +138,6 @@ StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const auto store, StoreWriter::Open(options.output_path));
   const ExportIndex& previous = store->previous_index();
   ZENITH_RETURN_IF_ERROR(CheckSuccession(*source, previous, options.output_path));
-  source->SetStore(store.get());
-  ZENITH_RETURN_IF_ERROR(LoadRevisionIndex(*source));
 
   ExportResult result = {.revision = requested.revision};
   ExportIndex index = options.should_prune ? ExportIndex{previous.store_id} : previous;
@@ -147,6 +145,19 @@ StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
   index.paths.insert(options.paths.begin(), options.paths.end());
   if (options.revision && !ParseUint64(*options.revision)) index.tags.insert(*options.revision);
   ZENITH_ASSIGN_OR_RETURN(const auto records, SelectRevisions(*source, requested, index, result));
+  uint64_t highest_number = GetHighestRevision(index);
+  for (const RevisionRecord& record : records)
+    highest_number = std::max(highest_number, record.revision);
+  if (highest_number < GetHighestRevision(previous)) {
+    return FailedPreconditionError(
+        "the mounts of {0} show revision {1}, and never go back to {2}, but {1} {3}; export "
+        "revision "
+        "{1} or later, or give a new --output",
+        Quote(options.output_path), GetHighestRevision(previous), highest_number,
+        options.should_prune ? "would be pruned" : "has expired");
+  }
+  source->SetStore(store.get());
+  ZENITH_RETURN_IF_ERROR(LoadRevisionIndex(*source));
   std::vector<TreePath> all_paths;
   std::vector<ObjectRef> all_packs;
   for (const RevisionRecord& record : records) {
@@ -167,8 +178,7 @@ StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
     result.warnings.push_back(fmt::format("no new traces are included: {}", traces.status()));
   }
 
-  const uint64_t highest_number = GetHighestRevision(index);
-  if (previous.revisions.empty() || highest_number < GetHighestRevision(previous))
+  if (previous.revisions.empty())
     index.store_id = Hash::FromBytes(GenerateRandomBytes(Hash::kSize));
   if (highest_number > requested.revision) {
     result.warnings.push_back(

@@ -99,22 +99,27 @@ Status StoreWriter::RecoverSegment(uint64_t segment_number) {
   return OkStatus();
 }
 
-std::optional<std::string> StoreWriter::Find(const ObjectRef& object) {
+StatusOr<std::string> StoreWriter::ReadRange(const ObjectRef& object, uint64_t offset,
+                                             uint64_t size) {
   MutexLock lock(mutex_);
   const auto found = locations_.find(object.hash);
-  if (found == locations_.end()) return std::nullopt;
+  if (found == locations_.end()) return DataLossError("the store lacks object {}", object.hash);
   const ExportedObject exported = found->second.exported;
   lock.unlock();
-  const auto file =
-      GetFiles().OpenFile(GetSegmentPath(store_, exported.segment_number), OpenMode::kRead);
-  std::string bytes(object.size, '\0');
-  if (!file.ok() || (*file)->ReadAt(exported.offset, bytes).value_or(0) != object.size ||
-      !VerifyObject(object, bytes).ok()) {
-    return std::nullopt;
-  }
-  const MutexLock use_lock(mutex_);
-  locations_[object.hash].is_used = true;
+  const std::string path = GetSegmentPath(store_, exported.segment_number);
+  ZENITH_ASSIGN_OR_RETURN(const auto file, GetFiles().OpenFile(path, OpenMode::kRead));
+  std::string bytes(size, '\0');
+  ZENITH_ASSIGN_OR_RETURN(const size_t read_size, file->ReadAt(exported.offset + offset, bytes));
+  if (read_size != size) return DataLossError("{} is truncated", Quote(path));
   return bytes;
+}
+
+std::optional<std::string> StoreWriter::Find(const ObjectRef& object) {
+  StatusOr<std::string> bytes = ReadRange(object, 0, object.size);
+  if (!bytes.ok() || !VerifyObject(object, *bytes).ok()) return std::nullopt;
+  const MutexLock lock(mutex_);
+  locations_[object.hash].is_used = true;
+  return *std::move(bytes);
 }
 
 Status StoreWriter::Add(const ObjectRef& object, std::string_view bytes) {

@@ -14,7 +14,7 @@
 namespace zenith {
 
 // It appends only to new segments, so readers notice nothing before Commit. The objects of a writer
-// that did not commit are available to the next one. Find and Add are thread-safe.
+// that did not commit are available to the next one. Find, ReadRange and Add are thread-safe.
 class StoreWriter {
  public:
   // Creates and locks `store`. Refuses a directory that holds anything else.
@@ -25,6 +25,8 @@ class StoreWriter {
 
   // Returns the verified bytes, or nullopt if they are absent or corrupt.
   std::optional<std::string> Find(const ObjectRef& object);
+  // Returns `size` unverified bytes at `offset` of `object`.
+  StatusOr<std::string> ReadRange(const ObjectRef& object, uint64_t offset, uint64_t size);
   // `bytes` are verified.
   Status Add(const ObjectRef& object, std::string_view bytes);
 

@@ -38,26 +38,9 @@ Status SetAttributes(const std::string& path, const Entry& entry) {
   return OkStatus();
 }
 
-// The content is hashed, because anybody may have changed the earlier tree.
-bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry) {
-  if (attributes.st_mode != (S_IFREG | GetExportedMode(entry)) ||
-      std::cmp_not_equal(attributes.st_size, entry.size) ||
-      attributes.st_mtim.tv_sec != entry.mtime.seconds ||
-      // Lustre stores whole seconds.
-      (attributes.st_mtim.tv_nsec != 0 && attributes.st_mtim.tv_nsec != entry.mtime.nanoseconds) ||
-      (geteuid() == 0 ? attributes.st_uid != entry.uid || attributes.st_gid != entry.gid
-                      : attributes.st_uid != geteuid())) {
-    return false;
-  }
-  const auto file = GetRealFileSystem().OpenFile(path, OpenMode::kRead);
-  const std::optional<LocalAttributes> local = ReadLocalAttributes(path);
-  if (!file.ok() || !local || local->user_attributes != entry.GetMetadata().attributes)
-    return false;
-  Hasher hasher;
-  std::string buffer(std::min(entry.size, kMiB), '\0');
-  for (uint64_t offset = 0; offset < entry.size; offset += buffer.size())
-    hasher.Update(std::string_view(buffer).substr(0, (*file)->ReadAt(offset, buffer).value_or(0)));
-  return hasher.Finish() == entry.content_hash;
+bool HasExportedOwner(const struct stat& attributes, const Entry& entry) {
+  return geteuid() == 0 ? attributes.st_uid == entry.uid && attributes.st_gid == entry.gid
+                        : attributes.st_uid == geteuid();
 }
 
 class TreeFileWriter final : public FileSink::Writer {
@@ -67,8 +50,7 @@ class TreeFileWriter final : public FileSink::Writer {
 
   Status Write(std::string_view bytes) override {
     const uint64_t offset = std::exchange(size_, size_ + bytes.size());
-    ends_in_hole_ = bytes.size() >= kMinHoleBytes && bytes.front() == '\0' &&
-                    bytes.substr(1) == bytes.substr(0, bytes.size() - 1);
+    ends_in_hole_ = bytes.size() >= kMinHoleBytes && IsAllZeros(bytes);
     return ends_in_hole_ ? OkStatus() : file_->WriteAt(offset, bytes);
   }
   Status Close() override {
@@ -111,7 +93,7 @@ class TreeSink final : public FileSink {
     const std::string earlier = link_directory_ + "/" + path;
     struct stat attributes = {};
     if (link_directory_.empty() || lstat(earlier.c_str(), &attributes) != 0 ||
-        !IsSameFile(earlier, attributes, file))
+        !HasExportedOwner(attributes, file) || !IsSameFile(earlier, attributes, file))
       return false;
     // The names of one earlier file may be separate files now.
     if (const MutexLock lock(mutex_); !reused_inodes_.insert(attributes.st_ino).second)
@@ -148,6 +130,25 @@ class TreeSink final : public FileSink {
 };
 
 }  // namespace
+
+bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry) {
+  if (attributes.st_mode != (S_IFREG | GetExportedMode(entry)) ||
+      std::cmp_not_equal(attributes.st_size, entry.size) ||
+      attributes.st_mtim.tv_sec != entry.mtime.seconds ||
+      // Lustre and SquashFS store whole seconds.
+      (attributes.st_mtim.tv_nsec != 0 && attributes.st_mtim.tv_nsec != entry.mtime.nanoseconds)) {
+    return false;
+  }
+  const auto file = GetRealFileSystem().OpenFile(path, OpenMode::kRead);
+  const std::optional<LocalAttributes> local = ReadLocalAttributes({path});
+  if (!file.ok() || !local || local->user_attributes != entry.GetMetadata().attributes)
+    return false;
+  Hasher hasher;
+  std::string buffer(std::min(entry.size, kMiB), '\0');
+  for (uint64_t offset = 0; offset < entry.size; offset += buffer.size())
+    hasher.Update(std::string_view(buffer).substr(0, (*file)->ReadAt(offset, buffer).value_or(0)));
+  return hasher.Finish() == entry.content_hash;
+}
 
 std::unique_ptr<FileSink> MakeTreeSink(std::string path, std::string link_directory) {
   return std::make_unique<TreeSink>(std::move(path), std::move(link_directory));

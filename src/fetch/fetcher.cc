@@ -4,6 +4,7 @@
 #include <future>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/signing.h"
 #include "fetch/latency_prober.h"
 #include "fetch/pending_fetches.h"
@@ -93,6 +94,7 @@ class FetcherImpl final : public Fetcher {
   const std::unique_ptr<SourceSelector> owned_selector_;
   SourceSelector& selector_ = *owned_selector_;
   const std::shared_ptr<HttpClient> http_;  // Uses `selector_` until Stop.
+  Mutex stop_mutex_;                        // Serializes concurrent calls of Stop.
   FetchCounters counters_;
   std::atomic<MonotonicTime> last_miss_time_;
   std::atomic<bool> has_sent_request_ = false;
@@ -233,6 +235,7 @@ FetchedManifest FetcherImpl::ConvertManifestResult(const ManifestRequest& reques
 }
 
 void FetcherImpl::Stop() {
+  const MutexLock lock(stop_mutex_);
   http_->Stop();
   fetches_.CancelAll();
   latency_prober_.Flush();

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/testing/status_matchers.h"
+#include "fetch/site_shard.h"
 #include "fetch/testing/fake_server.h"
 #include "fetch/testing/get_blocks.h"
 #include "test_main/test_clock.h"
@@ -70,6 +71,14 @@ TEST_F(FetcherTest, RequestsRangesOnlyFromAZenithProxy) {
   EXPECT_EQ(fetched.bytes.view, content_.substr(100, 120));
 }
 
+// The cluster tests of replays lower their bounds once a mount takes its link for slow.
+TEST_F(FetcherTest, ALinkIsNotSlowBeforeItIsSaturated) {
+  CreateFetcher({&replica_});
+  EXPECT_FALSE(fetcher_->IsLinkSlow());
+  ASSERT_OK(fetcher_->GetObject(repository_.AddObject("one packet")));
+  EXPECT_FALSE(fetcher_->IsLinkSlow());
+}
+
 TEST_F(FetcherTest, SendsAGetThroughAnotherProxyIfOneIsPausedOrStopped) {
   CreateFetcher({&replica_}, {&proxy_, &other_proxy_});
   for (FakeServer* proxy : {&proxy_, &other_proxy_}) {
@@ -83,6 +92,24 @@ TEST_F(FetcherTest, SendsAGetThroughAnotherProxyIfOneIsPausedOrStopped) {
       proxy->Restart();
     }
   }
+}
+
+TEST_F(FetcherTest, SendsAPostToEveryProxyAndMarksAllButOneAsCopies) {
+  options_.proxy_urls = {proxy_.url(), other_proxy_.url()};
+  CreateFetcher({&replica_});
+  // For each proxy: 1 after a request with kCopyHeader, 0 after one without, and -1 before.
+  const auto values = std::make_shared<std::array<std::atomic<int64_t>, 2>>();
+  for (const int index : {0, 1}) {
+    (*values)[index] = -1;
+    fetcher_->sources().ReportProxyKind(index, /*is_zenith_proxy=*/true);
+    (index == 0 ? proxy_ : other_proxy_).SetFault([=](const HttpRequest& request, HttpResponse&) {
+      if (request.method == "POST") (*values)[index] = request.headers.Contains(kCopyHeader);
+      return true;
+    });
+  }
+  fetcher_->SendRequest({.method = "POST", .url = "/traces", .body = "report"}, [](const auto&) {});
+  ASSERT_TRUE(WaitUntil([&] { return (*values)[0] >= 0 && (*values)[1] >= 0; }));
+  EXPECT_EQ((*values)[0] + (*values)[1], 1);
 }
 
 TEST_F(FetcherTest, FetchesWholePacksThroughOtherProxies) {
@@ -477,6 +504,23 @@ TEST_F(FetcherTest, StopCancelsPendingAndLaterFetches) {
   fetcher_->Stop();
   EXPECT_THAT(result.get(), HasError(StatusCode::kCancelled, "stopped"));
   EXPECT_THAT(fetcher_->GetManifest({}), HasError(StatusCode::kCancelled, "stopped"));
+}
+
+TEST_F(FetcherTest, ConcurrentStopsEachWaitForTheCallbacks) {
+  CreateFetcher({&replica_});
+  replica_.SetFault(FakeServer::MakeStallingFault());
+  const auto has_finished = std::make_shared<std::atomic<bool>>(false);
+  fetcher_->FetchObject(object_, FetchPriority::kDemand, [has_finished](const auto&) {
+    std::this_thread::sleep_for(100ms);  // Lets the two calls overlap.
+    *has_finished = true;
+  });
+  ASSERT_TRUE(WaitUntil([&] { return replica_.CountRequests(object_.hash) >= 1; }));
+  const auto stop_fetcher = [&] {
+    fetcher_->Stop();
+    EXPECT_TRUE(*has_finished);
+  };
+  const std::jthread other_thread(stop_fetcher);
+  stop_fetcher();
 }
 
 }  // namespace

@@ -50,6 +50,15 @@ TEST_F(LinkEstimatorTest, FollowsABusyLinkDownAndUp) {
   EXPECT_EQ(estimator_.GetWindowBytes(), 250'000'000);
 }
 
+TEST_F(LinkEstimatorTest, ALinkIsSlowOnlyIfAPackTakesOverThreeRoundTrips) {
+  for (int count = 0; count < 20; ++count) {
+    AddSamples(1, 7.5e6);
+    EXPECT_FALSE(estimator_.IsSlow());
+  }
+  AddSamples(20, 6.5e6);
+  EXPECT_TRUE(estimator_.IsSlow());
+}
+
 TEST_F(LinkEstimatorTest, OnlyLossSetsOrLowersTheRateLimit) {
   AddSamples(10, 1e6);
   EXPECT_EQ(estimator_.GetRateLimit(now_), std::nullopt);

@@ -50,12 +50,6 @@ class RouteContext {
   }
   void ClearFailedRequest(int proxy) { failed_requests_.erase(proxy); }
 
-  void RecordResponse(int proxy) { response_times_[proxy] = GetTime(); }
-  bool HasRespondedSince(int proxy, MonotonicTime time) const {
-    const auto found = response_times_.find(proxy);
-    return found != response_times_.end() && found->second >= time;
-  }
-
   // Call when a proxy reports progress of its upstream.
   void RecordUpstreamProgress(MonotonicTime time) { upstream_progress_time_ = time; }
   // A queued transfer advances with those ahead of it. If there are none, it waits for no source.
@@ -94,7 +88,6 @@ class RouteContext {
   std::mt19937_64 random_;
   const uint64_t worker_id_ = random_();
   std::map<int, TransferRequest> failed_requests_;  // By proxy.
-  std::map<int, MonotonicTime> response_times_;     // By proxy.
   MonotonicTime upstream_progress_time_;
   MonotonicTime outage_start_time_;
   MonotonicTime outage_end_time_;

@@ -121,7 +121,7 @@ void RoutePlanner::ClearResponsivePrimaries(Route working_route) {
   }
   std::erase_if(suspect_routes_, [&](const auto& item) {
     const int proxy = item.first.proxy;
-    return is_primary(proxy) && context_.HasRespondedSince(proxy, start_time_);
+    return is_primary(proxy) && selector_.HasProxyRespondedSince(proxy, start_time_);
   });
 }
 

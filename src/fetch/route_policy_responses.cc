@@ -38,9 +38,10 @@ bool RoutePolicy::HandleResponse(const AttemptPointer& attempt,
     return false;
   }
   const Route route = attempt->route;
-  context_.RecordResponse(route.proxy);
-  if (route.proxy != kDirect)
+  if (route.proxy != kDirect) {
+    selector_.ReportProxyResponse(route.proxy, context_.GetTime());
     selector_.ReportProxyKind(route.proxy, IsFromZenithProxy(response->headers));
+  }
   if (request_.IsAuxiliary()) return true;
   request_.has_seen_cache |= HasPassedCache(response->headers);
   if (response->status == 200 || response->status == 206) {

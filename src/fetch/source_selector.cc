@@ -209,6 +209,11 @@ bool SourceSelector::HasProxyAnswered(int proxy) const {
   return proxy == kDirect || proxies_[proxy].has_answered;
 }
 
+bool SourceSelector::HasProxyRespondedSince(int proxy, MonotonicTime time) const {
+  const MutexLock lock(mutex_);
+  return proxies_[proxy].response_time >= time;
+}
+
 bool SourceSelector::IsProxySilent(int proxy) const {
   const MutexLock lock(mutex_);
   return proxy != kDirect && !proxies_[proxy].has_answered &&
@@ -225,6 +230,11 @@ void SourceSelector::ReportProxySilence(int proxy, MonotonicTime now) {
   source.RecordFailure(DeadlineExceededError("{}: no response", source.status.url), now,
                        kFirstProxyBackoff, FailureKind::kError);
   source.is_silent = true;
+}
+
+void SourceSelector::ReportProxyResponse(int proxy, MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  proxies_[proxy].response_time = now;
 }
 
 void SourceSelector::ReportProxyKind(int proxy, bool is_zenith_proxy) {

@@ -93,11 +93,13 @@ class SourceSelector {
   bool IsHotObject(const Hash& object) const;
 
   bool HasProxyAnswered(int proxy) const;
+  bool HasProxyRespondedSince(int proxy, MonotonicTime time) const;
   // True if `proxy` has never responded to this node, and a healthy proxy of its tier has.
   bool IsProxySilent(int proxy) const;
   // Demotes a silent proxy like a failed one, but only until its first response.
   void ReportProxySilence(int proxy, MonotonicTime now);
-  // Call for each response.
+  // Call both for each response.
+  void ReportProxyResponse(int proxy, MonotonicTime now);
   void ReportProxyKind(int proxy, bool is_zenith_proxy);
   void ReportProxyFailure(int proxy, const Status& error, MonotonicTime now,
                           FailureKind kind = FailureKind::kError);
@@ -132,6 +134,7 @@ class SourceSelector {
     // The proxy through which a manifest request failed, if that is the only cause of the demotion.
     std::optional<int> manifest_failure_proxy;
     MonotonicTime backoff_end;
+    std::optional<MonotonicTime> response_time;  // Of the latest ReportProxyResponse.
 
     void RecordFailure(const Status& error, MonotonicTime now, Duration first_backoff,
                        FailureKind kind);

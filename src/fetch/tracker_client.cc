@@ -75,9 +75,10 @@ void TrackerClient::SendAnnouncement(int proxy, std::string body) {
   const auto timeout = kStallTime + log_.interval() - kAnnouncementInterval;
   http_.Schedule(timeout, [this, proxy, start_time, timeout] {
     const Tracker& tracker = trackers_[proxy];
-    if (tracker.announcement_time != start_time ||
-        tracker.answer_time > start_time + kAnnouncementInterval ||
-        answer_time_ < start_time + kAnnouncementInterval) {
+    // An earlier response may have been sent before the pause.
+    const MonotonicTime silence_time = start_time + kAnnouncementInterval;
+    if (tracker.announcement_time != start_time || tracker.answer_time > silence_time ||
+        sources_.HasProxyRespondedSince(proxy, silence_time) || answer_time_ < silence_time) {
       return;
     }
     sources_.ReportProxyFailure(

@@ -4,6 +4,7 @@
 
 #include "base/testing/status_matchers.h"
 #include "base/testing/wait_until.h"
+#include "http/fetch_protocol.h"
 #include "http/testing/test_server.h"
 
 namespace zenith {
@@ -34,23 +35,46 @@ TEST(TrackerClientTest, SendsNoAnnouncementOrClaimToABackupProxy) {
   EXPECT_EQ(backup_count, 0);
 }
 
-TEST(TrackerClientTest, DemotesAProxyThatAnswersNoAnnouncementWhileAnotherDoes) {
-  const auto paused = StartTestServer(
+// Proxy 0 answers no announcement, and proxy 1 answers all.
+class UnansweredAnnouncementTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const int proxy : {0, 1}) sources_.ReportProxyKind(proxy, /*is_zenith_proxy=*/true);
+  }
+  void TearDown() override { http_->Stop(); }
+
+  void BeginFetch() {
+    http_->Post([this] { client_.BeginFetch(1); });
+  }
+
+  std::atomic<int> answer_count_ = 0;
+  const std::unique_ptr<HttpServer> silent_ = StartTestServer(
       [](const HttpRequest&, const HttpResponder& responder) {
         responder.CallAfter(std::chrono::hours(1), [responder] {});
       },
       {.stop_timeout = std::chrono::seconds(0)});
-  const auto running = StartTestServer([](const HttpRequest&, const HttpResponder& responder) {
-    responder.Send(MakeTextResponse(200, ""));
-  });
-  SourceSelector sources({"replica"}, {paused->url(), running->url()}, false);
-  for (const int proxy : {0, 1}) sources.ReportProxyKind(proxy, /*is_zenith_proxy=*/true);
-  ASSERT_OK_AND_ASSIGN(const auto http, HttpClient::Create());
-  TrackerClient client(*http, sources, /*port=*/1, /*rack=*/"", [](auto) {});
-  http->Post([&] { client.BeginFetch(1); });
-  EXPECT_TRUE(WaitUntil([&] { return !sources.IsProxyHealthy(0); }));
-  http->Stop();
-  EXPECT_TRUE(sources.IsProxyHealthy(1));
+  const std::unique_ptr<HttpServer> running_ =
+      StartTestServer([this](const HttpRequest&, const HttpResponder& responder) {
+        ++answer_count_;
+        responder.Send(MakeTextResponse(200, ""));
+      });
+  SourceSelector sources_{{"replica"}, {silent_->url(), running_->url()}, false};
+  const std::unique_ptr<HttpClient> http_ = HttpClient::Create().value();
+  TrackerClient client_{*http_, sources_, /*port=*/1, /*rack=*/"", [](auto) {}};
+};
+
+TEST_F(UnansweredAnnouncementTest, DemotesItsProxyWhileAnotherAnswers) {
+  BeginFetch();
+  EXPECT_TRUE(WaitUntil([&] { return !sources_.IsProxyHealthy(0); }));
+  EXPECT_TRUE(sources_.IsProxyHealthy(1));
+}
+
+TEST_F(UnansweredAnnouncementTest, DoesNotDemoteAProxyThatRespondsToOtherRequests) {
+  // This time is later than every announcement.
+  sources_.ReportProxyResponse(0, GetMonotonicTime() + std::chrono::hours(1));
+  BeginFetch();
+  ASSERT_TRUE(WaitUntil([&] { return answer_count_ > 1 + kStallTime / kAnnouncementInterval; }));
+  EXPECT_TRUE(sources_.IsProxyHealthy(0));
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ struct ExportIndex {
   bool IsExported(const Extent& extent) const;
   friend bool operator==(const ExportIndex&, const ExportIndex&) = default;
 
-  Hash store_id;  // Random. It stays the same while the highest revision does not decrease.
+  Hash store_id;  // Random, and the same in all later indexes of the store.
   std::string manifest;
   std::set<std::string> paths;          // As the user gave them.
   std::set<std::string> tags;           // Later exports follow them.

@@ -76,6 +76,32 @@ void ApplyLimits(const PathTable& paths, const TraceLimits& limits,
   }
 }
 
+void SampleTrace(const PathTable& paths, TraceSet::Member& trace) {
+  constexpr int64_t kMaxUnsampledFileCount = 100'000;
+  const auto is_small_read = [&](const TraceSet::Step& step) {
+    return step.kind == StepKind::kRead &&
+           paths.GetFileSize(step.path_index) < kMinUnsampledFileBytes;
+  };
+  if (trace.attributes.is_sampled ||
+      std::ranges::count_if(trace.steps, is_small_read) <= kMaxUnsampledFileCount) {
+    return;
+  }
+  std::vector<uint64_t> name_hashes(paths.size());
+  std::vector<uint64_t> min_hashes(paths.directories().size(), UINT64_MAX);
+  for (const TraceSet::Step& step : trace.steps) {
+    if (!is_small_read(step)) continue;
+    name_hashes[step.path_index] = ComputeHash(paths.GetName(step.path_index)).GetPrefix();
+    uint64_t& min_hash = min_hashes[paths.GetDirectory(step.path_index)];
+    min_hash = std::min(min_hash, name_hashes[step.path_index]);
+  }
+  std::erase_if(trace.steps, [&](const TraceSet::Step& step) {
+    return is_small_read(step) &&
+           name_hashes[step.path_index] > std::max(UINT64_MAX / kSmallFilesPerSample,
+                                                   min_hashes[paths.GetDirectory(step.path_index)]);
+  });
+  trace.attributes.is_sampled = true;
+}
+
 }  // namespace
 
 size_t TraceSet::CountSteps() const {
@@ -112,6 +138,11 @@ TraceSet MakeTraceSet(const PathTable& paths, std::vector<TraceSet::Member> trac
   ApplyLimits(paths, limits, traces);
   PathTable sorted = SortUsedPaths(paths, traces);
   return {std::move(sorted), std::move(traces)};
+}
+
+TraceSet SampleSmallFiles(TraceSet set) {
+  for (TraceSet::Member& trace : set.traces) SampleTrace(set.paths, trace);
+  return MakeTraceSet(set.paths, std::move(set.traces));
 }
 
 TraceSet BuildTraceSet(std::span<const Trace> traces) {

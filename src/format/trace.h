@@ -32,6 +32,8 @@ struct TraceAttributes {
   bool is_truncated = false;
   // The ranges of mapped files are the pages that the job touched, without the kernel's read-ahead.
   bool is_page_exact = false;
+  // It holds only a sample of its job's small files. See SampleSmallFiles.
+  bool is_sampled = false;
 
   friend bool operator==(const TraceAttributes&, const TraceAttributes&) = default;
 };
@@ -82,6 +84,16 @@ TraceSet::Member InternTrace(PathInterner& paths, const PathTable& source, Trace
 TraceSet MakeTraceSet(const PathTable& paths, std::vector<TraceSet::Member> traces,
                       const TraceLimits& limits = {});
 
+// A sampled trace holds one in kSmallFilesPerSample of the files below kMinUnsampledFileBytes.
+inline constexpr uint64_t kSmallFilesPerSample = 8;
+inline constexpr uint64_t kMinUnsampledFileBytes = 64 * kKiB;
+
+// Removes most reads of small files from each trace that has over 100,000 of them, but none's last
+// in a directory, and marks it as sampled. A worker finds those files in the directory's listing,
+// whereas only a trace can tell it the absent names. The sample depends on the names alone, so the
+// reports of one program stay similar.
+TraceSet SampleSmallFiles(TraceSet set);
+
 // These two convert between the forms.
 TraceSet BuildTraceSet(std::span<const Trace> traces);
 Trace ExpandTrace(const TraceSet& set, size_t trace_index);
@@ -119,7 +131,7 @@ struct TraceIndexEntry {
 // The releases that have traces. One may lie inside another.
 using TraceIndex = std::vector<TraceIndexEntry>;
 
-// These two truncate the traces if the result would exceed kMaxTraceMessageBytes.
+// These two sample, and then truncate, the traces if the result would exceed kMaxTraceMessageBytes.
 std::string EncodeTraceReport(const TraceReport& report);
 std::string EncodeTraceBundle(const TraceBundle& bundle);
 // The caller compares the size of the result with kMaxTraceMessageBytes.

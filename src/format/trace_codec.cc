@@ -60,16 +60,18 @@ std::string EncodeSetMessage(std::string_view magic, const TraceSet& set,
   const ByteWriter head_content = encode_content(head, WriteVersion1TraceSet);
   const bool does_head_fit = head_content.bytes().size() <= kMaxContentBytes;
   if (does_head_fit && std::ranges::none_of(head.traces, [](const TraceSet::Member& trace) {
-        return trace.attributes.is_truncated || trace.attributes.is_page_exact;
+        return trace.attributes.is_truncated || trace.attributes.is_page_exact ||
+               trace.attributes.is_sampled;
       })) {
     std::string message = EncodeMessage(magic, head_content);
     if (message.size() <= kMaxTraceMessageBytes) return message;
   }
   const ByteWriter empty_content;
   const auto shorten = [](TraceSet part) {
-    // Not among the arguments, whose order of evaluation differs between architectures.
-    const size_t step_count = part.CountSteps() * 3 / 4;
-    return MakeTraceSet(part.paths, std::move(part.traces), {.set_step_count = step_count});
+    const size_t step_count = part.CountSteps();
+    part = SampleSmallFiles(std::move(part));
+    if (part.CountSteps() < step_count) return part;
+    return MakeTraceSet(part.paths, std::move(part.traces), {.set_step_count = step_count * 3 / 4});
   };
   for (TraceSet part = MakeTraceSet(set.paths, set.traces);; part = shorten(std::move(part))) {
     const ByteWriter content = encode_content(part, WriteTraceSet);

@@ -14,6 +14,7 @@ constexpr int kStepKindBits = 2;
 constexpr uint64_t kExactFlag = 1;
 constexpr uint64_t kTruncatedFlag = 2;
 constexpr uint64_t kPageExactFlag = 4;
+constexpr uint64_t kSampledFlag = 8;
 
 // Writes strings in ascending order, each without the prefix that it shares with the previous one.
 class SortedStringWriter {
@@ -55,7 +56,8 @@ void WriteTraces(ByteWriter& writer, const TraceSet& set, uint64_t flag_mask,
     writer.WriteSignedVarint(attributes.last_report_unix_seconds);
     writer.WriteVarint(flag_mask & ((attributes.is_exact ? kExactFlag : 0) |
                                     (attributes.is_truncated ? kTruncatedFlag : 0) |
-                                    (attributes.is_page_exact ? kPageExactFlag : 0)));
+                                    (attributes.is_page_exact ? kPageExactFlag : 0) |
+                                    (attributes.is_sampled ? kSampledFlag : 0)));
     writer.WriteVarint(steps.size());
     int64_t previous_index = 0;
     for (const TraceSet::Step& step : steps) {
@@ -104,6 +106,7 @@ std::vector<TraceSet::Member> ReadTraces(ByteReader& reader, const PathTable& pa
     member.attributes.is_exact = (flags & kExactFlag) != 0;
     member.attributes.is_truncated = (flags & kTruncatedFlag) != 0;
     member.attributes.is_page_exact = (flags & kPageExactFlag) != 0;
+    member.attributes.is_sampled = (flags & kSampledFlag) != 0;
     member.steps = ReadSteps(reader, paths, std::min(remaining_count, limits.trace_step_count));
     remaining_count -= member.steps.size();
     return member;

@@ -1,6 +1,7 @@
 #include "format/trace.h"
 
 #include <random>
+#include <set>
 
 #include "base/compression.h"
 #include "base/testing/golden.h"
@@ -134,6 +135,29 @@ TEST(TraceTest, TruncatesATraceThatExceedsTheSizeOfAMessage) {
       DecodeTraceBundle(EncodeTraceBundle({MakeLargeSet(80'000, 200)})).value().set;
   EXPECT_GT(set.CountSteps(), 50'000);
   EXPECT_TRUE(set.traces[0].attributes.is_truncated);
+}
+
+TEST(TraceTest, SamplesTheSmallFilesOfATraceThatExceedsTheSizeOfAMessage) {
+  constexpr size_t kFileCount = 120'000;
+  TraceSet original = MakeLargeSet(kFileCount, 150);
+  const uint32_t large_index = original.traces[0].steps.back().path_index;
+  original.paths.SetFileSize(large_index, kMinUnsampledFileBytes);
+  const TraceSet set = DecodeTraceBundle(EncodeTraceBundle({original})).value().set;
+  const auto& [steps, attributes] = set.traces.at(0);
+  EXPECT_TRUE(attributes.is_sampled);
+  EXPECT_FALSE(attributes.is_truncated);
+  EXPECT_EQ(std::ranges::count(steps, StepKind::kAbsent, &TraceSet::Step::kind), kFileCount / 4);
+  EXPECT_NEAR(std::ranges::count(steps, StepKind::kRead, &TraceSet::Step::kind),
+              kFileCount / double{kSmallFilesPerSample}, kFileCount / 50.0);
+  std::set<uint32_t> read_directories;
+  for (const TraceSet::Step& step : steps) {
+    if (step.kind == StepKind::kRead)
+      read_directories.insert(set.paths.GetDirectory(step.path_index));
+  }
+  EXPECT_EQ(read_directories.size(), original.paths.directories().size());
+  EXPECT_EQ(set.paths.GetPath(steps.back().path_index), original.paths.GetPath(large_index));
+  EXPECT_EQ(ExpandTrace(DecodeTraceBundle(EncodeTraceBundle({set})).value().set, 0),
+            ExpandTrace(set, 0));
 }
 
 TEST(TraceTest, NamesYieldToReadsAtTheLimit) {

@@ -14,6 +14,7 @@ namespace {
 
 // Each round of a purge covers the commits of the previous one's duration, which thus shrinks.
 constexpr int kPurgeRoundCount = 3;
+constexpr std::chrono::milliseconds kStopCheckInterval{100};
 
 }  // namespace
 
@@ -54,21 +55,31 @@ Status Committer::CommitEmptyRevision() {
 
 StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeRequest& request,
                                        StoredCopies copies, UploadFilter& upload_filter,
-                                       const std::stop_token& stop_token) {
+                                       UploadCopier& copier, const std::stop_token& stop_token) {
   const auto load_object = [&](const ObjectRef& object) {
     return stop_token.stop_requested() ? UnavailableError("the origin is stopping")
                                        : LoadObject(object);
   };
   const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
   ObjectStore& objects = repository_.objects();
-  PurgeBuilder builder(load_object, objects, request, std::move(copies));
+  const auto store_object = [&](const ObjectRef& object, const std::string& bytes) -> Status {
+    ZENITH_RETURN_IF_ERROR(objects.Put(object.hash, bytes));
+    repository_.CacheReferences(object, bytes);
+    copier.AddObject(object);
+    return OkStatus();
+  };
+  PurgeBuilder builder(load_object, store_object, objects, request, std::move(copies));
   if (request.dry_run) return builder.Prepare(repository_.GetHead()->manifest, stop_token);
   const uint64_t lost_object_count = objects.GetLostObjectCount();
   for (int round = 0; round < kPurgeRoundCount; ++round) {
     if (round == kPurgeRoundCount - 1) upload_filter.BeginPurge(request.fingerprints);
     ZENITH_RETURN_IF_ERROR(builder.Prepare(repository_.GetHead()->manifest, stop_token).status());
     ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
+    while (!copier.WaitUntilCopied(GetMonotonicTime() + kStopCheckInterval)) {
+      if (stop_token.stop_requested()) return UnavailableError("the origin is stopping");
+    }
   }
+  copier.Stop();
   const MutexLock lock(mutex_);
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
   ZENITH_ASSIGN_OR_RETURN(const Principal principal, AuthenticateSigner(head->key_list, signer));

@@ -14,6 +14,7 @@
 #include "origin/purge/upload_filter.h"
 #include "origin/replication.h"
 #include "origin/signing_keys.h"
+#include "origin/upload_copier.h"
 
 namespace zenith {
 
@@ -50,10 +51,11 @@ class Committer {
   Status CommitEmptyRevision();
 
   // Commits one revision that takes the content out of all retained ones, unless it is in none and
-  // in no pack. `signer` is authorized. Other commits wait only for its last step.
+  // in no pack. `signer` is authorized. Other commits wait only for its last step, before which
+  // `copier` has given the replicas most of the new objects.
   StatusOr<PurgeReport> Purge(const PublicKey& signer, const PurgeRequest& request,
                               StoredCopies copies, UploadFilter& upload_filter,
-                              const std::stop_token& stop_token);
+                              UploadCopier& copier, const std::stop_token& stop_token);
 
   HeadAgeClock& head_age_clock() { return head_age_clock_; }
 

@@ -234,7 +234,7 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
         WalkBudget walk_budget;
         const TreeReader reader(std::bind_front(&ObjectStore::Get, &storage_.objects),
                                 reader_.cache(), nullptr, &walk_budget);
-        commit.outgoing_links = ListOutgoingLinks(reader, head.root, commit.change_set.operations);
+        commit.outgoing_links = ListOutgoingLinks(reader, head, commit.change_set.operations);
       }
       commit.checked_catalogs = session.verifier->CheckLargeTrees();
     }
@@ -307,8 +307,9 @@ StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_
   for (const Hash& hash : request.content_hashes) {
     std::ranges::copy(storage_.index.FindExtents(hash), back_inserter(copies.extents));
   }
-  StatusOr<PurgeReport> result =
-      dependencies_.committer.Purge(signer, request, std::move(copies), upload_filter_, stop_token);
+  UploadCopier copier(&dependencies_.copy_targets);
+  StatusOr<PurgeReport> result = dependencies_.committer.Purge(signer, request, std::move(copies),
+                                                               upload_filter_, copier, stop_token);
   upload_filter_.EndPurge();
   ZENITH_ASSIGN_OR_RETURN(PurgeReport report, std::move(result));
   const Manifest manifest = dependencies_.repository.GetHead()->manifest;

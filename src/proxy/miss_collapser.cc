@@ -256,10 +256,11 @@ std::shared_ptr<UpstreamLink> MissCollapser::GetLink(const FetchRoute& route) {
 void MissCollapser::StartLoading(const ObjectPart& part, PendingObject& object) {
   if (IsLoadingStalled()) return;
   object.is_loading = load_pool_.TrySubmit([this, part] {
-    client_.Post([this, key = MakeKey(part), body = cache_.Load(part)] {
+    const uint64_t inventory_count = cache_.inventory_count();
+    client_.Post([this, key = MakeKey(part), inventory_count, body = cache_.Load(part)] {
       --load_count_;
       load_progress_time_ = GetMonotonicTime();
-      if (body) return DeliverPart(key, {*body});
+      if (body && inventory_count == cache_.inventory_count()) return DeliverPart(key, {*body});
       const auto found = pending_objects_.find(key);
       if (found == pending_objects_.end()) return;
       found->second.is_loading = false;
@@ -292,7 +293,8 @@ void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& rou
         .has_crossed_wan = !route.IsSibling() || result->headers.Get(kCacheHeader) == kCacheMiss,
         .upstream_url = route.IsSibling() ? "" : source_url};
     shared_objects_.RecordStore(*received);
-    client_.Post([this, key, stored, is_whole = received->IsWhole()] {
+    client_.Post([this, key, route, stored, inventory_count, is_whole = received->IsWhole()] {
+      if (inventory_count != cache_.inventory_count()) return RestartAttempt(key, route);
       is_whole ? DeliverObject(key.first, stored) : DeliverPart(key, stored);
     });
   });
@@ -329,6 +331,15 @@ void MissCollapser::DeliverPart(const PartKey& key, const MissResult& result) {
     }
     for (const MissWaiter& waiter : attempt.waiters) waiter.on_result(shared_result);
   }
+}
+
+void MissCollapser::RestartAttempt(const PartKey& key, const FetchRoute& route) {
+  const auto found = pending_objects_.find(key);
+  if (found == pending_objects_.end()) return;
+  for (Attempt& attempt : found->second.attempts) {
+    if (attempt.route() == route) attempt.fetch.reset();
+  }
+  StartDeferredAttempts(found->second);
 }
 
 void MissCollapser::FailAttempt(const PartKey& key, const FetchRoute& route, const Status& error) {

@@ -101,6 +101,9 @@ class MissCollapser {
   // Answers the waiters of every part that `result`, which is the whole object, holds.
   void DeliverObject(const Hash& hash, const MissResult& result);
   void DeliverPart(const PartKey& key, const MissResult& result);
+  // Discards a result from before a purge. A sibling that has purged may have joined the waiters
+  // since, and would store it.
+  void RestartAttempt(const PartKey& key, const FetchRoute& route);
   void FailAttempt(const PartKey& key, const FetchRoute& route, const Status& error);
 
   PartCache& cache_;

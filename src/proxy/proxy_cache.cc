@@ -56,7 +56,26 @@ Status ProxyCache::ApplyInventory(const absl::flat_hash_set<HashPrefix>& invento
 
 Status ProxyCache::EraseIf(const std::function<bool(HashPrefix)>& should_erase) {
   memory_.Trim(0);
+  MutexLock lock(mutex_);
+  const uint64_t end_id = next_write_id_;
+  while (!running_write_ids_.empty() && *running_write_ids_.begin() < end_id)
+    write_end_condition_.wait(lock);
+  lock.unlock();
   return disk_->EraseIf(should_erase);
+}
+
+Status ProxyCache::PutUnlessPurged(const Hash& hash, std::string_view bytes,
+                                   uint64_t inventory_count) {
+  MutexLock lock(mutex_);
+  const uint64_t write_id = next_write_id_++;
+  running_write_ids_.insert(write_id);
+  lock.unlock();
+  // A purge may have begun since Store.
+  Status status = MayBePurged(hash, inventory_count) ? OkStatus() : disk_->Put(hash, bytes);
+  lock.lock();
+  running_write_ids_.erase(write_id);
+  write_end_condition_.notify_all();
+  return status;
 }
 
 bool ProxyCache::MayBePurged(const Hash& hash, uint64_t inventory_count) {
@@ -81,11 +100,7 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t 
   const auto promise = std::make_shared<std::promise<Status>>();
   std::future<Status> result = promise->get_future();
   write_pool_.Submit([this, hash, body, size, promise, inventory_count] {
-    promise->set_value(disk_->Put(hash, body.bytes()));
-    // A purge may have begun since Store.
-    if (MayBePurged(hash, inventory_count)) {
-      EraseIf([&](HashPrefix prefix) { return prefix == GetHashPrefix(hash); }).IgnoreError();
-    }
+    promise->set_value(PutUnlessPurged(hash, body.bytes(), inventory_count));
     const MutexLock lock(mutex_);
     unwritten_bytes_ -= size;
     write_progress_time_ = GetMonotonicTime();

@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/clock.h"
@@ -64,6 +66,8 @@ class ProxyCache {
 
   // Returns kDeadlineExceeded if the disk is stalled. The write may then still succeed later.
   Status WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count);
+  Status PutUnlessPurged(const Hash& hash, std::string_view bytes, uint64_t inventory_count);
+  // First waits for the writes that have passed MayBePurged.
   Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
   // Returns from when on the disk counts as stalled unless it completes a write.
   MonotonicTime GetStallDeadline();
@@ -79,6 +83,9 @@ class ProxyCache {
   Mutex mutex_;
   uint64_t unwritten_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
   MonotonicTime write_progress_time_ ABSL_GUARDED_BY(mutex_);
+  uint64_t next_write_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<uint64_t> running_write_ids_ ABSL_GUARDED_BY(mutex_);
+  std::condition_variable write_end_condition_;
   absl::flat_hash_set<HashPrefix> purged_packs_ ABSL_GUARDED_BY(mutex_);
   ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};  // Bounded by kMemoryBytes. Destroyed first.
 };

@@ -71,6 +71,8 @@ inline constexpr int kCopyCount = 2;
 inline constexpr std::chrono::milliseconds kSiblingStallTimeout{900};
 // What a proxy has fetched within this time is lost with it.
 inline constexpr std::chrono::milliseconds kSiblingPollInterval{100};
+// From one sibling. Each takes a connection, and all must start within kSiblingStallTimeout.
+inline constexpr size_t kMaxConcurrentCopies = 32;
 inline constexpr std::chrono::seconds kForwardingBackoff{10};
 inline constexpr std::chrono::minutes kRelistingInterval{10};
 

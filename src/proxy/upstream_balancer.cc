@@ -30,6 +30,8 @@ std::optional<UpstreamBalancer::Choice> UpstreamBalancer::FindFasterUpstream(
   std::optional<Choice> best;
   for (Choice& choice : ListChoices(url)) {
     const double* measured = seconds_per_byte_.Find(choice.url);
+    // An upstream that has requests but has never delivered may be stalled, and a fetch moves once.
+    if (measured == nullptr && outstanding_bytes_.contains(choice.url)) continue;
     const double seconds = measured != nullptr ? *measured : default_seconds_per_byte;
     if (choice.url == source_url || seconds > max_seconds_per_byte) continue;
     max_seconds_per_byte = seconds;

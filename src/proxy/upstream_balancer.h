@@ -32,7 +32,7 @@ class UpstreamBalancer {
   void RecordDelivery(const std::string& url, uint64_t size, Duration duration);
   // Returns the candidate for `url`, other than `source_url`, whose recent fetches took the least
   // time per byte, if that is at most `max_seconds_per_byte`. One without any counts as taking
-  // `default_seconds_per_byte`.
+  // `default_seconds_per_byte` while it is idle.
   std::optional<Choice> FindFasterUpstream(const std::string& url, const std::string& source_url,
                                            double max_seconds_per_byte,
                                            double default_seconds_per_byte);

@@ -1,5 +1,7 @@
 #include "format/manifest.h"
+#include "proxy/fetch_window.h"
 #include "proxy/testing/proxy_fixture.h"
+#include "proxy/tuning.h"
 
 namespace zenith {
 namespace {
@@ -48,14 +50,18 @@ class UpstreamBalancerTest : public ProxyFixture {
     return MakeObjectUrlPath(ComputeHash(content));
   }
 
-  void FetchPacks(bool is_speculative) {
+  // Calls `on_started` while the requests are in flight.
+  void FetchPacks(
+      bool is_speculative, const std::function<void()>& on_started = [] {}) {
     std::vector<std::future<HttpClientResponse>> responses;
     for (const std::string& content : contents_) {
       HttpClientRequest request{.url = first_.url() + GetPath(content)};
       AddFetchHeader({content.size(), 1, is_speculative, true}, request.headers);
+      request.on_interim_response = [](const auto&...) {};  // Allows any number of them.
       responses.push_back(StartRequest(std::move(request)));
     }
-    for (int index = 0; index < kPackCount; ++index) {
+    on_started();
+    for (size_t index = 0; index < contents_.size(); ++index) {
       EXPECT_TRUE(responses[index].get().body == contents_[index]) << index;
     }
   }
@@ -118,12 +124,43 @@ TEST_F(UpstreamBalancerTest, AnAlternativeThatLacksThePacksFailsNoRequest) {
 }
 
 TEST_F(UpstreamBalancerTest, FetchesLeaveTheNamedUpstreamIfAnotherIsMuchFaster) {
-  PollManifests();
+  // `second_` lags until all fetches have begun. One that began there would move to `first_` if the
+  // machine delayed it by kMinRebalancingAge.
+  PollManifests(/*first_revision=*/2);
+  contents_.resize(FetchWindow::kInitialBytes / proxy_tuning::kMinReservedBytes / 2);
   HoldPacks(first_);
   AddPacks(second_);
-  FetchPacks(/*is_speculative=*/true);
-  EXPECT_GT(CountPackRequests(first_), 0);
-  EXPECT_EQ(CountPackRequests(second_), kPackCount);
+  const std::string measured_path = second_.AddObject(contents_.front() + "measured");
+  ASSERT_EQ(Get(second_.url() + measured_path).status, 200);
+  FetchPacks(/*is_speculative=*/true, [&] {
+    EXPECT_TRUE(WaitUntil([&] {
+      return std::ranges::all_of(contents_, [&](const std::string& content) {
+        return first_.CountRequests(GetPath(content)) > 0;
+      });
+    }));
+    EXPECT_TRUE(WaitUntil([&] { return second_.CountHeldRequests(manifest_path_) > 0; }));
+    second_.SetResponse(manifest_path_, MakeManifestResponse(2));
+  });
+  EXPECT_EQ(CountPackRequests(second_), contents_.size());
+}
+
+TEST_F(UpstreamBalancerTest, NoFetchMovesToAnUpstreamThatHasDeliveredNoneOfItsOwn) {
+  PollManifests();
+  for (FakeUpstream* upstream : {&first_, &second_}) HoldPacks(*upstream);
+  const std::string stalled_content = contents_.back();
+  HttpClientRequest request{.url = second_.url() + GetPath(stalled_content)};
+  AddFetchHeader({stalled_content.size(), 1}, request.headers);
+  auto stalled_response = StartRequest(std::move(request));
+  ASSERT_TRUE(WaitUntil([&] { return second_.CountRequests(GetPath(stalled_content)) > 0; }));
+  contents_.resize(1);
+  FetchPacks(/*is_speculative=*/true, [&] {
+    EXPECT_TRUE(WaitUntil([&] { return CountPackRequests(first_) > 0; }));
+    std::this_thread::sleep_for(2 * proxy_tuning::kMinRebalancingAge);
+    EXPECT_EQ(CountPackRequests(second_), 0);
+    for (FakeUpstream* upstream : {&first_, &second_}) AddPacks(*upstream);
+  });
+  second_.AddObject(stalled_content);
+  EXPECT_TRUE(stalled_response.get().body == stalled_content);
 }
 
 TEST_F(UpstreamBalancerTest, AStalledAlternativeIsOvertakenAndLeft) {

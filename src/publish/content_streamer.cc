@@ -44,7 +44,7 @@ class Window {
 
   // Starts one fetch for each run of adjacent blocks. Its callback submits one task per block to
   // `decoders`, so that nothing has to wait for the pending fetches after an error.
-  void StartLoads(Fetcher& fetcher, const std::shared_ptr<ThreadPool>& decoders) {
+  void StartLoads(const BlockLoader& load_blocks, const std::shared_ptr<ThreadPool>& decoders) {
     for (auto next = blocks_.begin(); next != blocks_.end();) {
       const ObjectRef pack = next->first.pack;
       std::vector<BlockRange> run;
@@ -61,7 +61,7 @@ class Window {
       const auto submit_tasks = [decoders, tasks](const StatusOr<FetchedBytes>& fetched) {
         for (const auto& task : tasks) decoders->Submit([task, fetched] { (*task)(fetched); });
       };
-      fetcher.FetchBlocks(pack, std::move(run), FetchPriority::kDemand, submit_tasks);
+      load_blocks(pack, std::move(run), submit_tasks);
     }
   }
 
@@ -96,14 +96,21 @@ class Window {
 
 }  // namespace
 
-Status StreamContent(Fetcher& fetcher, const TreeReader& reader,
+BlockLoader MakeBlockLoader(Fetcher& fetcher) {
+  return [&fetcher](const ObjectRef& pack, std::vector<BlockRange> blocks,
+                    Fetcher::BytesCallback callback) {
+    fetcher.FetchBlocks(pack, std::move(blocks), FetchPriority::kDemand, std::move(callback));
+  };
+}
+
+Status StreamContent(const BlockLoader& load_blocks, const TreeReader& reader,
                      std::span<const StreamedFile> files, WriteFunction write) {
   const auto decoders =
       std::make_shared<ThreadPool>("decode", std::min(GetCoreCount(), kMaxDecoderThreadCount));
   Window loading_window;
   Window next_window;
   const auto advance_window = [&] {
-    next_window.StartLoads(fetcher, decoders);
+    next_window.StartLoads(load_blocks, decoders);
     return std::exchange(loading_window, std::exchange(next_window, {})).WriteExtents(write);
   };
   const auto flush_windows = [&]() -> Status {

@@ -16,10 +16,17 @@ struct StreamedFile {
   Entry entry;
 };
 
+// Like Fetcher::FetchBlocks, but the bytes need not be verified.
+using BlockLoader =
+    std::function<void(const ObjectRef& pack, std::vector<BlockRange>, Fetcher::BytesCallback)>;
+
+// `fetcher` must outlive the result.
+BlockLoader MakeBlockLoader(Fetcher& fetcher);
+
 // Passes the verified content of `files` to `write`, in order and on the calling thread, up to the
 // first error. Blocks are fetched and decompressed in parallel, across file boundaries, in two
 // windows of about 64 MiB of packs and content.
-Status StreamContent(Fetcher& fetcher, const TreeReader& reader,
+Status StreamContent(const BlockLoader& load_blocks, const TreeReader& reader,
                      std::span<const StreamedFile> files,
                      absl::FunctionRef<Status(std::string_view)> write);
 

@@ -39,10 +39,12 @@ struct OpenDirectory {
 
   // Returns a path for the calls on extended attributes. Their variants for descriptors would need
   // to open files that the publish excludes.
-  std::string GetAttributePath(const std::string& child_name) const {
+  AttributePath GetAttributePath(const std::string& child_name) const {
+    if (HasRelativeAttributeCalls())
+      return {child_name.empty() ? "." : child_name, descriptor.get()};
     static const bool has_proc = access("/proc/self/fd", X_OK) == 0;
-    return has_proc ? fmt::format("/proc/self/fd/{}/{}", descriptor.get(), child_name)
-                    : GetChildPath(child_name);
+    return {has_proc ? fmt::format("/proc/self/fd/{}/{}", descriptor.get(), child_name)
+                     : GetChildPath(child_name)};
   }
 
   // Describes errno after a call on a name that the listing contained.
@@ -101,7 +103,7 @@ struct FileAttributes {
 Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
                       struct stat& attributes) {
   if (!S_ISREG(attributes.st_mode) && !S_ISDIR(attributes.st_mode)) return OkStatus();
-  const std::string path = directory.GetAttributePath(name);
+  const AttributePath path = directory.GetAttributePath(name);
   if (const auto value = ReadAttribute(path, kAccessAclAttribute)) {
     attributes.st_mode = RestrictModeToAcl(attributes.st_mode, ParseAclAttribute(*value));
     return OkStatus();

@@ -1,6 +1,7 @@
 #include "publish/file_attributes.h"
 
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -14,6 +15,28 @@ namespace {
 // A CernVM-FS client can list its own state, such as this name, as attributes of every file.
 constexpr std::string_view kCvmfsAttribute = "user.fqrn";
 
+// The C library has neither wrappers nor numbers for these. They are equal on x86-64 and arm64.
+constexpr int kGetXattrAtNumber = 464;
+constexpr int kListXattrAtNumber = 465;
+
+ssize_t GetAttribute(const AttributePath& file, const char* name, char* buffer, size_t size) {
+  if (file.directory_descriptor == AT_FDCWD)
+    return lgetxattr(file.path.c_str(), name, buffer, size);
+  const struct {
+    uint64_t value;
+    uint32_t size;
+    uint32_t flags;
+  } arguments{reinterpret_cast<uintptr_t>(buffer), static_cast<uint32_t>(size), 0};
+  return syscall(kGetXattrAtNumber, file.directory_descriptor, file.path.c_str(),
+                 AT_SYMLINK_NOFOLLOW, name, &arguments, sizeof(arguments));
+}
+
+ssize_t ListAttributes(const AttributePath& file, char* buffer, size_t size) {
+  if (file.directory_descriptor == AT_FDCWD) return llistxattr(file.path.c_str(), buffer, size);
+  return syscall(kListXattrAtNumber, file.directory_descriptor, file.path.c_str(),
+                 AT_SYMLINK_NOFOLLOW, buffer, size);
+}
+
 // `read` takes a buffer and its size, as getxattr(2) does.
 std::optional<std::string> ReadSizedValue(auto read) {
   ssize_t size = read(nullptr, 0);
@@ -26,14 +49,23 @@ std::optional<std::string> ReadSizedValue(auto read) {
 
 }  // namespace
 
-std::optional<std::string> ReadAttribute(const std::string& path, const char* name) {
-  return ReadSizedValue(
-      [&](char* buffer, size_t size) { return lgetxattr(path.c_str(), name, buffer, size); });
+bool HasRelativeAttributeCalls() {
+  // The kernel refuses the flags. A seccomp filter answers ENOSYS or EPERM.
+  const auto has_call = [](int number) {
+    return syscall(number, AT_FDCWD, "/", ~0U, nullptr, nullptr, size_t{0}) < 0 && errno == EINVAL;
+  };
+  static const bool has_calls = has_call(kGetXattrAtNumber) && has_call(kListXattrAtNumber);
+  return has_calls;
 }
 
-std::optional<LocalAttributes> ReadLocalAttributes(const std::string& path) {
-  const std::optional<std::string> list = ReadSizedValue(
-      [&](char* buffer, size_t size) { return llistxattr(path.c_str(), buffer, size); });
+std::optional<std::string> ReadAttribute(const AttributePath& file, const char* name) {
+  return ReadSizedValue(
+      [&](char* buffer, size_t size) { return GetAttribute(file, name, buffer, size); });
+}
+
+std::optional<LocalAttributes> ReadLocalAttributes(const AttributePath& file) {
+  const std::optional<std::string> list =
+      ReadSizedValue([&](char* buffer, size_t size) { return ListAttributes(file, buffer, size); });
   if (!list) return errno == ENOTSUP ? std::optional(LocalAttributes()) : std::nullopt;
   LocalAttributes attributes;
   const std::vector<std::string_view> names = SplitText(*list, '\0');
@@ -43,7 +75,7 @@ std::optional<LocalAttributes> ReadLocalAttributes(const std::string& path) {
       attributes.has_other_attributes |= IsSignificantAttribute(name);
       continue;
     }
-    std::optional<std::string> value = ReadAttribute(path, std::string(name).c_str());
+    std::optional<std::string> value = ReadAttribute(file, std::string(name).c_str());
     if (!value) return std::nullopt;
     attributes.user_attributes.emplace(name, *std::move(value));
   }

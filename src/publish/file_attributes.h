@@ -1,6 +1,8 @@
 // Reads the extended attributes of a local file. These functions follow no symlink at the end of
-// `path`. On failure, they return nullopt and set errno.
+// the path. On failure, they return nullopt and set errno.
 #pragma once
+
+#include <fcntl.h>
 
 #include <optional>
 #include <string>
@@ -9,13 +11,22 @@
 
 namespace zenith {
 
-std::optional<std::string> ReadAttribute(const std::string& path, const char* name);
+// Whether the kernel has getxattrat and listxattrat, as Linux has from 6.13. They save the lookup
+// of /proc/self/fd, for which the threads of a walk contend. See journal/attribute-lookups.md.
+bool HasRelativeAttributeCalls();
+
+struct AttributePath {
+  std::string path;
+  int directory_descriptor = AT_FDCWD;  // Any other value needs HasRelativeAttributeCalls.
+};
+
+std::optional<std::string> ReadAttribute(const AttributePath& file, const char* name);
 
 struct LocalAttributes {
   ExtendedAttributes user_attributes;
   bool has_other_attributes = false;  // See IsSignificantAttribute.
 };
 
-std::optional<LocalAttributes> ReadLocalAttributes(const std::string& path);
+std::optional<LocalAttributes> ReadLocalAttributes(const AttributePath& file);
 
 }  // namespace zenith

@@ -120,7 +120,7 @@ Status RepositoryBrowser::ReadFiles(const EntryPtr& root, std::span<const std::s
     return OkStatus();
   };
   Status resolution_status = resolve_paths();
-  ZENITH_RETURN_IF_ERROR(StreamContent(*fetcher_, reader_, files, write));
+  ZENITH_RETURN_IF_ERROR(StreamContent(MakeBlockLoader(*fetcher_), reader_, files, write));
   return resolution_status;
 }
 

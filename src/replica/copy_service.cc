@@ -86,6 +86,7 @@ Status CopyService::CopyObjects(std::vector<ObjectRef> objects) {
     if (store.Contains(object).value_or(false)) return OkStatus();
     ZENITH_ASSIGN_OR_RETURN(const std::string bytes, fetcher->GetObject(object));
     copied_bytes.Increment(static_cast<double>(bytes.size()));
+    repository_.CacheReferences(object, bytes);
     // The sweep of a later purge waits until the object is stored.
     const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
     return IsPurged(repository_, object.hash) ? OkStatus() : store.Put(object.hash, bytes);

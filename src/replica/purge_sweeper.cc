@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxRetryDelay = std::chrono::minutes(1);
 constexpr int kMarkThreadCount = 4;
+// Each marks what was committed during the previous one, so that little is left under the lock.
+constexpr int kCatchUpRoundCount = 3;
 
 TreeReader MakeReader(Repository& repository) {
   return TreeReader(std::bind_front(&ObjectStore::Get, &repository.objects()));
@@ -77,6 +79,7 @@ Status RemovePurgedPacks(Repository& repository, const Manifest& manifest, bool 
     ZENITH_ASSIGN_OR_RETURN(unscanned_packs,
                             ListUnscannedPacks(repository, manifest, stored_objects, walker));
   }
+  for (int round = 0; round < kCatchUpRoundCount; ++round) ZENITH_RETURN_IF_ERROR(mark_head());
   ZENITH_RETURN_IF_ERROR(repository.leases().RunSweep([&](const ObjectLeases::LeaseCounts& leases) {
     ZENITH_RETURN_IF_ERROR(mark_head());
     ZENITH_RETURN_IF_ERROR(repository.complete_set().RetainOnly(

@@ -103,6 +103,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     });
     upstreams_.Update(options_.follows_published_replicas && is_mirror,
                       is_mirror ? "" : origin_url);
+    if (std::exchange(epoch_origin_url_, origin_url) != origin_url) follower_.CancelSyncs();
     follower_.StartNewUpstreams();
     traces_.StartNewUpstreams();
   }
@@ -365,7 +366,8 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::atomic<bool> has_reduced_head_ =
       !absl::IsNotFound(repository_->file_system().GetFileInfo(reduced_head_path_).status());
 
-  Mutex progress_mutex_;  // Keeps the reports of several upstreams in order.
+  std::string epoch_origin_url_;  // As of the last UpdateUpstreams, whose calls do not overlap.
+  Mutex progress_mutex_;          // Keeps the reports of several upstreams in order.
   Mutex offer_mutex_;
   uint64_t next_offer_id_ ABSL_GUARDED_BY(offer_mutex_) = 0;
   // The responder and nonce of each offer that the machine has not answered.

@@ -1,5 +1,6 @@
 #include "replica/repository.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -253,10 +254,12 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
   if (options.stop_token.stop_requested()) return CancelledError("the server is stopping");
   const ObjectRef& object = reference.object;
   StatusOr<std::string> bytes = NotFoundError("object {} is absent", object.hash);
-  if (reference.kind == ObjectKind::kPack) {
+  const auto cached =
+      reference.kind == ObjectKind::kCatalog ? cached_references_.Find(object) : std::nullopt;
+  if (reference.kind == ObjectKind::kPack || cached) {
     ZENITH_ASSIGN_OR_RETURN(const bool is_present, objects_->Contains(object));
     const Status verification = is_present ? objects_->Verify(object.hash) : bytes.status();
-    if (verification.ok()) return std::vector<Reference>();
+    if (verification.ok()) return cached ? **cached : std::vector<Reference>();
     // An unreadable file has a corruption mark too, and is replaced like a corrupt one.
     if (is_present && !objects_->IsCorrupt(object.hash)) return verification;
   } else {
@@ -275,12 +278,15 @@ StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& refe
     return std::vector<Reference>();
   }
   ZENITH_RETURN_IF_ERROR(bytes.status());
-  ZENITH_ASSIGN_OR_RETURN(std::vector<Reference> children, ListReferences(reference.kind, *bytes));
-  // The walker starts a thread per child, which costs far more than finding a verified pack.
-  std::erase_if(children, [this](const Reference& child) {
-    return child.kind == ObjectKind::kPack && objects_->IsVerified(child.object);
-  });
-  return children;
+  return ListReferences(reference.kind, *bytes);
+}
+
+void Repository::CacheReferences(const ObjectRef& object, std::string_view bytes) {
+  constexpr uint64_t kEntryOverheadBytes = 256;
+  const StatusOr<std::vector<Reference>> references = ListReferences(ObjectKind::kCatalog, bytes);
+  if (!references.ok()) return;
+  cached_references_.Insert(object, std::make_shared<const std::vector<Reference>>(*references),
+                            std::span(*references).size_bytes() + kEntryOverheadBytes);
 }
 
 Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
@@ -290,19 +296,30 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
   const MutexLock commit_lock(commit_mutex_);
   const uint64_t lost_object_count = objects_->GetLostObjectCount();
 
-  Mutex completed_mutex;
+  Mutex walk_mutex;
   std::vector<Reference> completed;
+  absl::flat_hash_set<ObjectRef> seen_packs;
   const CheckedCatalogs* checked =
       objects_->GetCorruptCount() == 0 ? options.checked_catalogs : nullptr;
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
     if (reference.kind != ObjectKind::kPack) {
-      const MutexLock lock(completed_mutex);
+      const MutexLock lock(walk_mutex);
       completed.push_back(reference);
     }
     if (const auto* shards =
             checked != nullptr ? checked->FindShards(reference, manifest) : nullptr)
       return *shards;
-    return EnsurePresent(reference, options);
+    ZENITH_ASSIGN_OR_RETURN(std::vector<Reference> children, EnsurePresent(reference, options));
+    MutexLock lock(walk_mutex);
+    std::erase_if(children, [&](const Reference& child) {
+      return child.kind == ObjectKind::kPack && !seen_packs.insert(child.object).second;
+    });
+    lock.unlock();
+    // The walker starts a thread per child, which costs far more than finding a verified pack.
+    std::erase_if(children, [this](const Reference& child) {
+      return child.kind == ObjectKind::kPack && objects_->IsVerified(child.object);
+    });
+    return children;
   };
   const auto is_complete = [&](const Reference& reference) {
     // Key lists are few, and nothing works without them, so every commit reads them.
@@ -329,6 +346,7 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
     RecordManifestFingerprint(manifest.revision);
   }
   complete_set_->Add(completed);
+  for (const Reference& reference : completed) cached_references_.Erase(reference.object);
   const MutexLock head_lock(head_mutex_);
   head_ = std::move(head);
   return OkStatus();

@@ -12,10 +12,12 @@
 #include <string_view>
 
 #include "base/file_system.h"
+#include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "format/key_list.h"
 #include "format/manifest.h"
 #include "replica/retired_manifests.h"
+#include "replica/tuning.h"
 #include "replication/repository_head.h"
 #include "store/complete_set.h"
 #include "store/object_leases.h"
@@ -96,6 +98,9 @@ class Repository {
   // it.
   Status Commit(std::string_view manifest_text, const RepositoryCommitOptions& options = {});
   void WaitForRunningCommit();
+  // If `bytes`, the content of `object`, are a catalog, the commit that first reaches it checks it
+  // like a pack and does not decode it. Later commits wait for that one.
+  void CacheReferences(const ObjectRef& object, std::string_view bytes);
 
   // The complete set of an earlier process is unchecked until `check` is ready. A commit of another
   // manifest waits for that, but only until `deadline`.
@@ -132,6 +137,8 @@ class Repository {
   std::unique_ptr<CompleteSet> complete_set_;
   ObjectLeases leases_;
   RetiredManifests retired_manifests_;
+  LruCache<ObjectRef, std::shared_ptr<const std::vector<Reference>>> cached_references_{
+      replica_tuning::kCachedReferenceBytes};
   std::atomic<bool> is_restored_copy_ = false;
   std::atomic<uint64_t> purge_sweep_request_count_ = 0;
   int64_t initial_commit_time_ns_ = 0;

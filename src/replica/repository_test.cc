@@ -90,6 +90,49 @@ TEST_F(RepositoryTest, CommitOpensNoCheckedCatalogUnlessAPurgeIsLater) {
   }
 }
 
+TEST_F(RepositoryTest, CommitReadsNoCatalogWhoseReferencesAreCached) {
+  const std::string manifest = publisher_.Publish({{"a", 1}});
+  Reopen();
+  for (const auto& [hash, bytes] : publisher_.objects().GetObjects()) {
+    ASSERT_OK(repository_->objects().Put(hash, bytes));
+    repository_->CacheReferences(MakeObjectRef(bytes), bytes);
+  }
+  ASSERT_OK(repository_->objects().Sync(0));
+  const ObjectRef release = publisher_.WriteRelease(1);
+  bool was_read = false;
+  file_system_.SetFaultHook([&](std::string_view operation, const std::string& path) {
+    was_read |= operation == "read" && path.ends_with(GetObjectPath(release.hash));
+    return OkStatus();
+  });
+  ASSERT_OK(repository_->Commit(manifest));
+  file_system_.SetFaultHook(nullptr);
+  EXPECT_FALSE(was_read);
+  EXPECT_TRUE(repository_->IsComplete(release));
+}
+
+TEST_F(RepositoryTest, CachedReferencesDoNotHideAnAbsentOrCorruptObject) {
+  const std::string manifest = publisher_.Publish({{"a", 1}});
+  const auto objects = publisher_.objects().GetObjects();
+  for (const auto& [damaged_hash, damaged_bytes] : objects) {
+    for (const bool is_absent : {false, true}) {
+      Reopen(fmt::format("{}-{}", damaged_hash, is_absent));
+      for (const auto& [hash, bytes] : objects) {
+        repository_->CacheReferences(MakeObjectRef(bytes), bytes);
+        if (hash == damaged_hash) continue;
+        ASSERT_OK(repository_->objects().Put(hash, bytes));
+      }
+      if (!is_absent) {
+        const std::string path = repository_->directory() + "/" + GetObjectPath(damaged_hash);
+        std::filesystem::create_directories(GetParentPath(path));
+        std::ofstream(path) << std::string(damaged_bytes.size(), '?');
+      }
+      EXPECT_FALSE(repository_->Commit(manifest).ok());
+      ASSERT_OK(Sync(manifest));
+      EXPECT_OK(VerifyHead(*repository_));
+    }
+  }
+}
+
 TEST_F(RepositoryTest, CommitOnUnflushedCopySurvivesPowerLoss) {
   const std::string manifest = publisher_.Publish({{"a", 1}});
   for (const auto& [hash, bytes] : publisher_.objects().GetObjects()) {

@@ -1,5 +1,7 @@
 #include "replica/synchronizer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
@@ -80,7 +82,7 @@ Status Synchronizer::SelectSources(const std::vector<std::string>& source_urls) 
 StatusOr<std::string> Synchronizer::FetchObject(const ObjectRef& object) {
   StatusOr<std::string> bytes = fetcher_->GetObject(object);
   const MutexLock lock(missing_object_mutex_);
-  if (!bytes.ok()) missing_object_ = object.hash;
+  if (!bytes.ok() && !absl::IsCancelled(bytes.status())) missing_object_ = object.hash;
   return bytes;
 }
 
@@ -235,14 +237,20 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
 
 Status Synchronizer::SyncTo(std::string_view manifest_text,
                             const std::vector<std::string>& source_urls, size_t source_index,
-                            std::span<const EpochHistory> peer_histories) {
+                            std::span<const EpochHistory> peer_histories,
+                            const std::stop_token& cancel_token) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
   if (const auto head = repository_.GetHead(); head && head->text == manifest_text) {
     return OkStatus();
   }
   const MutexLock lock(mutex_);
   ZENITH_RETURN_IF_ERROR(SelectSources(source_urls));
+  // A stopped fetcher stays stopped. This runs after both callbacks are destroyed.
+  const absl::Cleanup drop_stopped_fetcher = [&] {
+    if (cancel_token.stop_requested()) fetcher_.reset();
+  };
   const std::stop_callback on_stop(options_.stop_token, [this] { fetcher_->Stop(); });
+  const std::stop_callback on_cancel(cancel_token, [this] { fetcher_->Stop(); });
   ZENITH_ASSIGN_OR_RETURN(const auto candidate,
                           VerifyCandidate(manifest_text, manifest, peer_histories));
   if (!candidate) return OkStatus();

@@ -49,9 +49,10 @@ class Synchronizer {
   // that fails keeps what it has fetched, so the next one resumes.
   //
   // A manifest that voids the stored one counts as older if a later epoch supersedes it: that in
-  // the repository's own record, or one of `peer_histories`.
+  // the repository's own record, or one of `peer_histories`. `cancel_token` ends only this sync.
   Status SyncTo(std::string_view manifest_text, const std::vector<std::string>& source_urls,
-                size_t source_index, std::span<const EpochHistory> peer_histories = {});
+                size_t source_index, std::span<const EpochHistory> peer_histories = {},
+                const std::stop_token& cancel_token = {});
 
   // FetchNodeStatus that fails for a node of another repository. An empty repository takes its
   // identity from the first manifest that it can verify, and until then accepts only empty nodes.

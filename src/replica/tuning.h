@@ -38,6 +38,8 @@ inline constexpr Duration kUpstreamUpdateInterval = 250ms;
 inline constexpr int kSyncRequestsPerCopyRequest = 8;
 // Shows the origin that the replica is alive.
 inline constexpr Duration kMaxCopyRequestWait = 1s;
+// The references of catalogs that await their commit. journal/origin-at-scale.md has the gain.
+inline constexpr uint64_t kCachedReferenceBytes = 256 * kMiB;
 
 // Timeouts of requests to other servers.
 

@@ -119,13 +119,14 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
   if (is_origin) origin_url_ = upstream.status.url;
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
+  const std::stop_token cancel_token = sync_stop_source_.get_token();
   lock.unlock();
   // The sync may outlast a standby's timeout.
   if (is_origin) on_progress_();
   std::vector<std::string> urls = list_.ListUrls();
   const size_t source_index = std::ranges::find(urls, GetUrl(index)) - urls.begin();
   if (source_index == urls.size()) urls.push_back(GetUrl(index));
-  ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls, source_index));
+  ZENITH_RETURN_IF_ERROR(synchronizer_.SyncTo(response.body, urls, source_index, {}, cancel_token));
   CopyTimestamp(index, response);
   poll_interval_ =
       std::min<Duration>(sync_interval_, GetTimestampInterval(seconds(manifest.lifetime_seconds)));
@@ -169,6 +170,13 @@ void UpstreamFollower::RequestPoll() {
   const MutexLock lock(mutex_);
   for (Upstream& upstream : upstreams_) upstream.is_poll_requested = true;
   poll_requested_.notify_all();
+}
+
+void UpstreamFollower::CancelSyncs() {
+  MutexLock lock(mutex_);
+  std::stop_source source = std::exchange(sync_stop_source_, {});
+  lock.unlock();
+  source.request_stop();
 }
 
 bool UpstreamFollower::WaitForPollRequest(size_t index, Duration delay) {

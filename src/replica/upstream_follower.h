@@ -52,6 +52,9 @@ class UpstreamFollower {
   void StartNewUpstreams();
   // Ends the pauses between polls, and makes the next ones return at once.
   void RequestPoll();
+  // Ends the syncs that have begun, which then poll again. One from a lost upstream would delay all
+  // others until its fetches time out.
+  void CancelSyncs();
   FollowerProgress GetProgress() const;
 
  private:
@@ -88,6 +91,7 @@ class UpstreamFollower {
 
   mutable Mutex mutex_;
   std::condition_variable_any poll_requested_;
+  std::stop_source sync_stop_source_ ABSL_GUARDED_BY(mutex_);
   std::deque<Upstream> upstreams_ ABSL_GUARDED_BY(mutex_);
   std::optional<uint64_t> reached_revision_ ABSL_GUARDED_BY(mutex_);
   std::string origin_url_ ABSL_GUARDED_BY(mutex_);

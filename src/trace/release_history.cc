@@ -85,9 +85,10 @@ ReleaseHistory::ReleaseHistory(int64_t lifetime_seconds, const TraceSet& traces,
     record = records.size() == traces.traces.size()
                  ? records[index]
                  : TraceRecord{index, attributes, !attributes.is_exact};
-    // Only the bundle stores these two.
+    // Only the bundle stores these three.
     record.attributes.is_truncated = attributes.is_truncated;
     record.attributes.is_page_exact = attributes.is_page_exact;
+    record.attributes.is_sampled = attributes.is_sampled;
     last_id_ = std::max(last_id_, record.id);
   }
 }

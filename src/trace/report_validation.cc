@@ -19,6 +19,17 @@ constexpr std::string_view kStandardNames =
     "x86-64-v3/x86-64-v4/libc.so.6/libdl.so.2/libm.so.6/libmvec.so.1/libpthread.so.0/"
     "libresolv.so.2/librt.so.1/libutil.so.1";
 
+auto SplitIntoParts(std::string_view text) {
+  return absl::StrSplit(absl::string_view(text.data(), text.size()), absl::ByAnyChar("/."));
+}
+
+// The hashes of the parts of published paths.
+using PublicParts = absl::flat_hash_set<size_t>;
+
+void AddParts(std::string_view text, PublicParts& public_parts) {
+  for (const absl::string_view part : SplitIntoParts(text)) public_parts.insert(absl::HashOf(part));
+}
+
 // Bit i stands for the StepKind with the value i.
 using KindMask = uint8_t;
 
@@ -57,34 +68,51 @@ int64_t CountReads(const TraceSet::Member& trace) {
   return std::ranges::count(trace.steps, StepKind::kRead, &TraceSet::Step::kind);
 }
 
-auto SplitIntoParts(std::string_view text) {
-  return absl::StrSplit(absl::string_view(text.data(), text.size()), absl::ByAnyChar("/."));
+// A sampled trace lacks most of the files from whose names its job has built absent ones. Returns
+// the parts of the names in its directories instead.
+StatusOr<PublicParts> ListPartsOfOmittedNames(const TreeReader& reader, const EntryPtr& root,
+                                              const PathTable& paths) {
+  PublicParts public_parts;
+  PathLookup lookup(reader, root);
+  uint64_t remaining_name_count = kMaxTraceSetSteps;
+  for (const auto& [prefix, first_path, end_path] : paths.directories()) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, lookup.FindEntry(GetDirectoryPath(prefix)));
+    if (!IsDirectory(directory.get()) || directory->listing->name_count() > remaining_name_count)
+      continue;
+    remaining_name_count -= directory->listing->name_count();
+    ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& entry) {
+      AddParts(entry.name, public_parts);
+      return true;
+    }));
+  }
+  return public_parts;
 }
 
-}  // namespace
-
-void RemovePrivateSteps(TraceSet& set) {
-  absl::flat_hash_set<absl::string_view> public_parts = SplitIntoParts(kStandardNames);
-  const auto add_parts = [&](std::string_view text) {
-    for (const absl::string_view part : SplitIntoParts(text)) public_parts.insert(part);
-  };
+void RemoveStepsWithOtherParts(TraceSet& set, PublicParts public_parts) {
+  AddParts(kStandardNames, public_parts);
   std::vector<TraceSet::Step>& steps = set.traces.front().steps;
   std::vector<bool> is_directory_added(set.paths.directories().size());
   for (const TraceSet::Step& step : steps) {
     if (step.kind == StepKind::kAbsent) continue;
     const auto [prefix, name] = set.paths.GetSplitPath(step.path_index);
-    add_parts(name);
-    if (!is_directory_added[set.paths.GetDirectory(step.path_index)]) add_parts(prefix);
+    AddParts(name, public_parts);
+    if (!is_directory_added[set.paths.GetDirectory(step.path_index)])
+      AddParts(prefix, public_parts);
     is_directory_added[set.paths.GetDirectory(step.path_index)] = true;
   }
   std::erase_if(steps, [&](const TraceSet::Step& step) {
     if (step.kind != StepKind::kAbsent) return false;
     const auto parts = SplitIntoParts(set.paths.GetName(step.path_index));
-    return !std::all_of(parts.begin(), parts.end(),
-                        [&](absl::string_view part) { return public_parts.contains(part); });
+    return !std::all_of(parts.begin(), parts.end(), [&](absl::string_view part) {
+      return public_parts.contains(absl::HashOf(part));
+    });
   });
   set = MakeTraceSet(set.paths, std::move(set.traces));
 }
+
+}  // namespace
+
+void RemovePrivateSteps(TraceSet& set) { RemoveStepsWithOtherParts(set, {}); }
 
 Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, TraceSet& set) {
   ZENITH_ASSIGN_OR_RETURN(const ValidKinds kinds, FindValidKinds(reader, root, set.paths));
@@ -110,7 +138,11 @@ Status ValidateTrace(const TreeReader& reader, const EntryPtr& root, TraceSet& s
                                 valid_count, reported_count);
   }
   if (valid_count < reported_count) trace.attributes.is_exact = false;
-  RemovePrivateSteps(set);
+  PublicParts public_parts;
+  if (trace.attributes.is_sampled) {
+    ZENITH_ASSIGN_OR_RETURN(public_parts, ListPartsOfOmittedNames(reader, root, set.paths));
+  }
+  RemoveStepsWithOtherParts(set, std::move(public_parts));
   // Remove the absent names of an exhaustive scan. Its worker inferred them from other traces, and
   // IsScan would fail with them.
   if (!set.traces.front().attributes.is_exact && IsExhaustive(set, kinds.listed_name_count)) {

@@ -7,8 +7,10 @@ namespace {
 
 constexpr size_t kMaxFailureCount = 8;
 constexpr std::chrono::seconds kMaxReportDelay{5};  // From a failed fetch to its I/O error.
-// Far below the time for which `zenith probe` waits, which must also cover the fetch.
-constexpr std::chrono::milliseconds kRetryInterval{250};
+constexpr std::chrono::seconds kRetryInterval{2};
+// While checks come more often than this, as from `zenith probe`, whose timeout must also cover the
+// fetch. See journal/read-health-retries.md.
+constexpr std::chrono::milliseconds kPolledRetryInterval{250};
 constexpr std::chrono::seconds kLongWaitLifetime{1};
 constexpr std::chrono::seconds kMaxTimeWithoutProgress{20};
 constexpr std::chrono::minutes kFailureLifetime{5};
@@ -39,9 +41,10 @@ void ReadHealth::RecordLongWait() {
 }
 
 Status ReadHealth::CheckReads(Fetcher& fetcher) {
-  RetryOldestFetch(fetcher);
-  const uint64_t fetched_bytes = fetcher.GetStatistics().fetched_bytes;
   const MonotonicTime now = GetMonotonicTime();
+  const bool is_polled = now - last_check_time_.exchange(now) < kPolledRetryInterval;
+  RetryOldestFetch(fetcher, is_polled ? kPolledRetryInterval : kRetryInterval);
+  const uint64_t fetched_bytes = fetcher.GetStatistics().fetched_bytes;
   const MutexLock lock(mutex_);
   if (std::exchange(fetched_bytes_, fetched_bytes) != fetched_bytes) progress_time_ = now;
   std::erase_if(failures_, [now](const Failure& failure) {
@@ -55,23 +58,23 @@ Status ReadHealth::CheckReads(Fetcher& fetcher) {
                           kMaxTimeWithoutProgress.count());
 }
 
-void ReadHealth::RetryOldestFetch(Fetcher& fetcher) {
+void ReadHealth::RetryOldestFetch(Fetcher& fetcher, Duration interval) {
   std::optional<ObjectRef> object;
   {
     const MutexLock lock(mutex_);
     for (const Failure& failure : failures_) {
       if (!object) object = failure.object;
     }
-    if (!object || GetMonotonicTime() < next_retry_time_) return;
-    next_retry_time_ = MonotonicTime::max();
+    if (!object || GetMonotonicTime() - interval < failed_retry_time_) return;
+    failed_retry_time_ = MonotonicTime::max();
   }
   const auto handle_result = [this, &fetcher, object](const StatusOr<FetchedBytes>& result) {
     MutexLock lock(mutex_);
-    next_retry_time_ = result.ok() ? MonotonicTime() : GetMonotonicTime() + kRetryInterval;
+    failed_retry_time_ = result.ok() ? MonotonicTime::min() : GetMonotonicTime();
     if (!result.ok()) return;
     std::erase_if(failures_, [&](const Failure& failure) { return failure.object == object; });
     lock.unlock();
-    RetryOldestFetch(fetcher);
+    RetryOldestFetch(fetcher, kRetryInterval);
   };
   fetcher.FetchObject(*object, FetchPriority::kDemand, handle_result);
 }

@@ -1,6 +1,7 @@
 // Tells whether the cause of a client's I/O errors persists.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <optional>
 
@@ -33,16 +34,18 @@ class ReadHealth {
     MonotonicTime time;
   };
 
-  void RetryOldestFetch(Fetcher& fetcher);
+  void RetryOldestFetch(Fetcher& fetcher, Duration interval);
 
+  std::atomic<MonotonicTime> last_check_time_;
   Mutex mutex_;
   Failure last_failed_fetch_ ABSL_GUARDED_BY(mutex_);
   std::deque<Failure> failures_
       ABSL_GUARDED_BY(mutex_);  // Those that a program has seen, oldest first.
   MonotonicTime long_wait_expiry_time_ ABSL_GUARDED_BY(mutex_);
   uint64_t fetched_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  MonotonicTime progress_time_ ABSL_GUARDED_BY(mutex_);    // When `fetched_bytes_` last changed.
-  MonotonicTime next_retry_time_ ABSL_GUARDED_BY(mutex_);  // MonotonicTime::max() during a retry.
+  MonotonicTime progress_time_ ABSL_GUARDED_BY(mutex_);  // When `fetched_bytes_` last changed.
+  // When the last retry failed. MonotonicTime::max() during a retry.
+  MonotonicTime failed_retry_time_ ABSL_GUARDED_BY(mutex_) = MonotonicTime::min();
 };
 
 }  // namespace zenith

@@ -6,7 +6,7 @@ import subprocess
 import urllib.request
 
 from harness.processes import SANITIZER_REPORT, Process, find_free_port, run_zenith, wait_until
-from harness.repositories import wait_for_voters
+from harness.repositories import remove_witness, wait_for_voters
 from harness.trees import write_tree
 
 
@@ -181,6 +181,8 @@ class Cluster:
     def close(self):
         nodes = list(filter(None, (self.origin, *self.replicas, *self.proxies, *self.mounts)))
         with contextlib.ExitStack() as stack:
+            for replica in self.replicas:
+                stack.callback(remove_witness, replica.port)
             for node in nodes:
                 stack.callback(node.stop)
         for node in nodes:

@@ -1,10 +1,13 @@
 """Inspects and damages the directories and servers of origins and replicas."""
 
 import contextlib
+import hashlib
 import json
 import random
 import shutil
+import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -108,3 +111,9 @@ def mount_small_disk(directory, size):
         yield directory
     finally:
         subprocess.run(["umount", "--lazy", directory])
+
+
+def remove_witness(port_or_directory):
+    """Removes the symlink that a stopped replica leaves. With port 0, its directory names it."""
+    digest = hashlib.sha256(f"{socket.gethostname()}:{port_or_directory}".encode()).hexdigest()
+    Path(f"/dev/shm/zenith-epoch-{digest}").unlink(missing_ok=True)

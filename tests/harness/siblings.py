@@ -20,13 +20,14 @@ def list_sibling_errors(proxy):
     return [sibling["error"] for sibling in get_status(proxy)["siblings"] if "error" in sibling]
 
 
-def is_cached(proxy, object_path, size):
-    """True if `proxy` has the first `size` bytes of an object, as ranges or whole.
+def is_cached(proxy, object_path, content):
+    """True if `proxy` has all of an object, as ranges or whole. Asserts that it is `content`.
 
     `object_path` starts with "/objects/". Starts no fetch.
     """
     try:
-        return bool(proxy.fetch(f"sibling{object_path}?ranges=0-{size - 1}"))
+        assert proxy.fetch(f"sibling{object_path}?ranges=0-{len(content) - 1}") == content
+        return True
     except urllib.error.HTTPError as error:
         assert error.code == 404
         return False

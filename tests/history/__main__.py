@@ -95,7 +95,8 @@ def _run_seed(arguments: argparse.Namespace, seed: int) -> Report:
     Driver(RunOptions(
         seed, directory, -(-arguments.faults // len(arguments.seeds)),
         -(-arguments.switches // len(arguments.seeds)), arguments.long_fault_probability,
-        arguments.upgrade_from, arguments.takeovers)).run()
+        arguments.upgrade_from, arguments.takeovers, arguments.takeover_faults,
+        arguments.releases)).run()
     report = check_history(load_history(directory.glob("*.jsonl")))
     (directory / "report.txt").write_text(f"{report}\n")
     report.violations = [violation._replace(message=f"seed {seed}: {violation.message}")
@@ -157,6 +158,10 @@ def _build_parser() -> argparse.ArgumentParser:
     run.add_argument("--faults", type=int, default=70, help="minimum over all seeds")
     run.add_argument("--switches", type=int, default=0, help="minimum over all seeds")
     run.add_argument("--takeovers", type=int, default=0, help="by a standby, in each seed")
+    run.add_argument("--takeover-faults", action="store_true",
+                     help="inject faults on the other nodes during each takeover")
+    run.add_argument("--releases", action="store_true",
+                     help="also publish, compact, expire and import releases, and check retention")
     run.add_argument("--long-fault-probability", type=float, default=0.1)
     run.add_argument("--upgrade-from", type=Path, metavar="BINARY",
                      help="start with this earlier release, and upgrade one node at a time")

@@ -15,6 +15,7 @@ from .publisher import record_update
 
 RETENTION_S = 10
 GC_GRACE_S = 10
+MOVING_TAG = "stable"
 INTERVAL_RANGE_S = (0.5, 3.0)
 # The origin is started with both files, so that one is listed while the other is replaced.
 SIGNING_KEY_FILES = ("signing.key", "signing-next.key")
@@ -61,8 +62,8 @@ class Administrator:
         target = self._choose_revision(generator)
         option = "--move-back" if target < self._highest_tag_target else "--force"
         self._highest_tag_target = max(self._highest_tag_target, target)
-        record_update(self._log, "tag", ["tag", self._origin_url, "stable", option, target,
-                                         "--key", self._publisher_key])
+        record_update(self._log, "tag", ["tag", self._origin_url, MOVING_TAG, option, target,
+                                         "--key", self._publisher_key], tagged_revision=target)
 
     def _repack_area(self, generator: random.Random) -> None:
         path = model.get_area_path(generator.randrange(self._area_count))

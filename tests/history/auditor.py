@@ -54,7 +54,7 @@ class Auditor:
         self._name, self._is_replica = name, is_replica
         self._trusted_key = read_public_key(trust_key)
         self._area_count, self._log = area_count, log
-        self._repository = repository
+        self.repository = repository
         self._recorded: set[tuple[int, Reference, int]] = set()
         self._visited: set[Reference] = set()
         self._lock = threading.Lock()
@@ -80,7 +80,7 @@ class Auditor:
     def record_stored_revisions(self) -> None:
         """Records the revisions of the stored manifests, including those that no audit saw."""
         with self._lock:
-            for data in self._repository.list_manifests():
+            for data in self.repository.list_manifests():
                 self._record_revisions(parse_manifest(data), 0)
 
     def _follow_manifests(self, connection: http.client.HTTPConnection,
@@ -117,7 +117,7 @@ class Auditor:
         try:
             manifest = parse_manifest(data)
             served.revision = manifest.get_number("revision")
-            if missing := self._repository.audit_objects(manifest, self._visited, start, end):
+            if missing := self.repository.audit_objects(manifest, self._visited, start, end):
                 served.missing_objects = sorted(
                     set(missing) - set(self._map_later_purges(manifest)))
             self._verify_revisions(manifest, first_revision)
@@ -132,7 +132,7 @@ class Auditor:
 
     def _verify_revisions(self, manifest: SignedText, first_revision: int) -> None:
         """If a purge aborts the verification, repeats it for all revisions that the purge left."""
-        verify_manifest(manifest, self._trusted_key, self._repository.load_object)
+        verify_manifest(manifest, self._trusted_key, self.repository.load_object)
         try:
             self._record_revisions(manifest, first_revision)
         except MissingObjectError as error:
@@ -143,19 +143,19 @@ class Auditor:
     def _map_later_purges(self, manifest: SignedText) -> dict[str, SignedText]:
         """Returns, by pack, a later manifest that lets the server delete the pack at once."""
         purges = {tuple(later.get_values("purge-list")): later
-                  for later in map(parse_manifest, reversed(self._repository.list_manifests()))
+                  for later in map(parse_manifest, reversed(self.repository.list_manifests()))
                   if _get_purge_revision(later) > manifest.get_number("revision")}
         return {pack: purge for purge in purges.values()
-                for pack in self._repository.list_purged_packs(purge)}
+                for pack in self.repository.list_purged_packs(purge)}
 
     def _record_revisions(self, manifest: SignedText, first_revision: int) -> None:
         purge_revision = _get_purge_revision(manifest)
-        roots = list(self._repository.list_revisions(manifest, first_revision).items())
+        roots = list(self.repository.list_revisions(manifest, first_revision).items())
         roots.append((manifest.get_number("revision"), manifest.get_reference("root")))
         for revision, root in roots:
             later_purge = purge_revision if purge_revision > revision else 0
             if (revision, root, later_purge) not in self._recorded:
-                areas = _decode_areas(self._repository, root, self._area_count)
+                areas = _decode_areas(self.repository, root, self._area_count)
                 self._log.append(
                     StoredRevision(self._name, revision, root.hash, *areas, later_purge))
                 self._recorded.add((revision, root, later_purge))

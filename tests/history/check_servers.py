@@ -141,6 +141,7 @@ def check_confirmations(timeline: Timeline, counts: Counts) -> Iterator[Violatio
         if not update.confirmed or update.revision is None:
             continue
         counts[f"{update.operation} with deltas"] += update.has_deltas
+        counts["compactions"] += update.has_compaction
         if update.revision not in timeline.versions:
             yield Violation("durable publish", f"no server stored the confirmed {update}")
         earlier_revision = index.get_highest_revision(update.start)

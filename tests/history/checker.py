@@ -4,7 +4,7 @@ import bisect
 import itertools
 from dataclasses import dataclass, field
 
-from . import check_liveness, check_reads, check_servers, check_workers
+from . import check_liveness, check_reads, check_releases, check_servers, check_workers
 from .events import Fault, History, ProbeCount, RevisionRead, Session, Update
 from .timeline import Counts, Timeline, Violation, group_by
 
@@ -17,6 +17,7 @@ CHECKS = (
     check_servers.check_directory_mtimes,
     check_servers.check_confirmations,
     check_servers.check_served_manifests,
+    check_releases.check_revision_graph,
     check_liveness.check_freshness,
     check_liveness.check_failures,
     check_liveness.check_io_errors,

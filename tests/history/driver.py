@@ -19,11 +19,13 @@ from . import commands
 from .administrator import Administrator
 from .deployment import AREA_COUNT, Deployment
 from .events import EventLog, Fault, Phase, ProcessFailure, get_time
+from .index_recorder import record_indexes
 from .injector import FaultInjector
 from .leaks import LeakTracker
 from .nodes import Node
 from .publisher import AreaPublisher
 from .reader import ReaderOptions, record_job
+from .releases import ReleaseManager
 from .schedule import PlannedFault, generate_rounds
 from .source_faults import move_replicas, pause_primary_proxies
 from .takeovers import TakeoverInjector
@@ -48,6 +50,8 @@ class RunOptions:
     long_fault_probability: float = 0.0
     old_binary: Optional[Path] = None  # A rolling upgrade from it precedes the faults.
     takeover_count: int = 0  # A standby takes over this often before the faults.
+    has_takeover_faults: bool = False  # A round of faults overlaps each takeover.
+    has_releases: bool = False  # A ReleaseManager runs beside the publishers.
 
 
 class Driver:
@@ -61,21 +65,27 @@ class Driver:
         self._injector = FaultInjector(self._deployment)
         self._publishers: list[AreaPublisher] = []
         self._programs: Optional[Programs] = None
+        self._release_manager: Optional[ReleaseManager] = None
 
     def run(self) -> None:
         # The auditors time their requests, so they must not wait long for the interpreter lock.
         sys.setswitchinterval(0.001)
         with self._deployment as deployment:
+            repositories = []
             try:
                 self._start_cluster()
+                repositories = [auditor.repository for auditor in deployment.auditors.values()]
                 with self._run_readers():
                     with self._run_publishers() as administrator:
                         if self._programs:
                             upgrade_all_programs(self._programs, deployment, self._injector,
                                                  random.Random(self._options.seed))
-                        with self._run_purges() as leaks:
+                        with self._run_purges() as leaks, self._run_releases(leaks):
                             self._inject_takeovers(leaks)
                             self._inject_faults()
+                    if self._release_manager:
+                        # No purge or rollback overlaps this cycle, so it compacts at any load.
+                        self._release_manager.run_cycle(leaks)
                     leaks.record_remaining_copies(
                         deployment.list_nodes("origin", "replica", "proxy"))
                     self._run_source_phases(administrator)
@@ -92,6 +102,8 @@ class Driver:
                     self._log.append(ProcessFailure(node.name, get_time(), report))
             for name, auditor in deployment.auditors.items():
                 self._log.start_recorder(name, auditor.record_stored_revisions).join()
+            if self._release_manager:
+                self._log.start_recorder("indexes", record_indexes, repositories, self._log).join()
 
     def _start_cluster(self) -> None:
         deployment = self._deployment
@@ -187,6 +199,19 @@ class Driver:
             stop.set()
             thread.join()
 
+    @contextlib.contextmanager
+    def _run_releases(self, leaks: LeakTracker) -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            if self._options.has_releases:
+                deployment, stop = self._deployment, threading.Event()
+                self._release_manager = manager = ReleaseManager(
+                    deployment.origin_url, deployment.keys / "publisher.key",
+                    self._directory / "releases", self._log)
+                deployment.callback(manager.close)
+                stack.callback(self._log.start_recorder("releases", manager.run, leaks, stop).join)
+                stack.callback(stop.set)
+            yield
+
     def _count_logged_switches(self) -> int:
         """Returns the number of times that the readers have seen a live mount move forward."""
         return sum(path.read_bytes().count(b'"is_switch":true')
@@ -194,11 +219,14 @@ class Driver:
 
     def _inject_takeovers(self, leaks: LeakTracker) -> None:
         if self._options.takeover_count:
-            takeovers = TakeoverInjector(self._deployment, self._injector)
+            takeovers = TakeoverInjector(self._deployment, self._injector,
+                                         self._options.has_takeover_faults)
             takeovers.run_takeovers(
                 self._options.takeover_count, random.Random(self._options.seed),
                 lambda: sum(len(publisher.confirmed_revisions) for publisher in self._publishers))
             leaks.keep_first_origin()
+            if self._release_manager:
+                self._release_manager.origin_url = self._deployment.origin_url.split(",")[0]
             takeovers.remove_standby()
 
     def _inject_faults(self) -> None:

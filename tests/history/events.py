@@ -39,6 +39,11 @@ class Update:
     refused: bool = False  # The command reported that it changed nothing.
     message: str = ""
     has_deltas: bool = False
+    has_compaction: bool = False
+    is_no_op: bool = False  # It committed nothing, so `revision` is only the one that it has read.
+    tagged_revision: Optional[int] = None  # The revision that a "tag" names.
+    release_number: int = 0  # The cycle of the release manager that ran the command.
+    publish_id: str = ""  # Set if the release manager chose it.
 
 
 @dataclass
@@ -52,6 +57,18 @@ class StoredRevision:
     tree_digests: list[str]
     names_mtimes_ns: list[int] = field(default_factory=list)  # Of each area's directory `names`.
     purge_revision: int = 0  # That of the manifest whose index was read, if it is above `revision`.
+
+
+@dataclass
+class StoredIndex:
+    """The revision index of a stored manifest, and the releases in that manifest's tree."""
+
+    revision: int
+    publish_id: str
+    operations: list[str]
+    retained_revisions: list[int]
+    tags: dict[str, int]
+    releases: dict[str, str]  # By path, the digest of the files.
 
 
 @dataclass
@@ -250,7 +267,7 @@ EVENT_TYPES: dict[str, type] = {
     for event_type in (
         Update, StoredRevision, ServedManifest, Session, RevisionRead, Observation, Job,
         ReadFailure, SwitchCommand, ProbeCount, Fault, Restart, Phase, Route, ProcessFailure,
-        RefusedMount, StatusReport, Upgrade, PurgedFile, PurgeSearch,
+        RefusedMount, StatusReport, Upgrade, PurgedFile, PurgeSearch, StoredIndex,
     )
 }
 
@@ -286,8 +303,9 @@ class EventLog:
 class History:
     """The merged events of all recorders, by type."""
 
-    def __init__(self, events: Iterable[Any] = ()) -> None:
-        self._events: dict[type, list[Any]] = {kind: [] for kind in EVENT_TYPES.values()}
+    def __init__(self, events: Iterable[Any] = (),
+                 event_types: dict[str, type] = EVENT_TYPES) -> None:
+        self._events: dict[type, list[Any]] = {kind: [] for kind in event_types.values()}
         for event in events:
             self.add(event)
 
@@ -298,21 +316,21 @@ class History:
         return self._events[event_type]
 
 
-def parse_event(line: str) -> Any:
+def parse_event(line: str, event_types: dict[str, type] = EVENT_TYPES) -> Any:
     fields = json.loads(line)
-    return EVENT_TYPES[fields.pop("type")](**fields)
+    return event_types[fields.pop("type")](**fields)
 
 
-def load_history(paths: Iterable[Path]) -> History:
+def load_history(paths: Iterable[Path], event_types: dict[str, type] = EVENT_TYPES) -> History:
     """Merges event files; a directory stands for every `*.jsonl` file below it.
 
     A last line without a newline is the partial write of a killed recorder, and is skipped.
     """
-    history = History()
+    history = History(event_types=event_types)
     for path in paths:
         for file_path in sorted(path.rglob("*.jsonl")) if path.is_dir() else [path]:
             with file_path.open(encoding="ascii") as lines:
                 for line in lines:
                     if line.endswith("\n"):
-                        history.add(parse_event(line))
+                        history.add(parse_event(line, event_types))
     return history

@@ -53,13 +53,19 @@ class LeakTracker:
             self._leaks.append(Leak(path, publish))
 
     def run(self, servers: list[Node], stop: threading.Event) -> None:
-        """Purges until `stop` is set, and searches one of `servers` after each confirmed purge."""
-        server_cycle = itertools.cycle(servers)
+        """Purges until `stop` is set, and searches one of `servers` after each confirmed purge.
+
+        It also searches the standby after each one that has asked it.
+        """
+        standbys = [server for server in servers if server.name == "standby"]
+        server_cycle = itertools.cycle(server for server in servers if server not in standbys)
         searches = []
         with concurrent.futures.ThreadPoolExecutor(1) as executor:
             while not stop.wait(PURGE_INTERVAL_S):
                 if (purge := self._purge_files()).confirmed:
-                    searches.append(executor.submit(self._search_server, next(server_cycle), purge))
+                    asked_standbys = standbys if "," in str(self._arguments[1]) else []
+                    searches += [executor.submit(self._search_server, server, purge)
+                                 for server in (next(server_cycle), *asked_standbys)]
         for search in searches:
             search.result()
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Callable, Iterator, Optional
 
 from harness.processes import SANITIZER_REPORT, Process, wait_until
+from harness.repositories import remove_witness
 
 from . import commands
 from .host_faults import add_preload_library, build_preload_library
@@ -111,6 +112,7 @@ class Node(Process):
 
     def close(self) -> None:
         self.shut_down()
+        remove_witness(self.data_directory.resolve())
         unmount_tmpfs(self._disk)
         unmount_tmpfs(self._state_disk)
         shutil.rmtree(self._snapshot, ignore_errors=True)

@@ -53,8 +53,9 @@ def write_tree(directory: Path, old_tree: model.Tree, new_tree: model.Tree) -> N
 
 
 def _parse_number(output: str, name: str) -> Optional[int]:
+    """Reads the last line of `output`, because an import prints one result for each commit."""
     try:
-        number: Optional[int] = json.loads(output).get(name)
+        number: Optional[int] = json.loads(output.rstrip().rpartition("\n")[2]).get(name)
     except ValueError:
         return None
     return number
@@ -74,7 +75,12 @@ def record_update(log: EventLog, operation: str, arguments: list[object],
     confirmed = result.returncode == 0
     update = Update(start, get_time(), operation, confirmed,
                     _parse_number(result.stdout, "revision"), **fields)
+    update.is_no_op = (_parse_number(result.stdout, "changed") is False
+                       and _parse_number(result.stdout, "confirmed") is None)
+    if operation == "sweep":  # A standby reports the revision that it has copied.
+        update.revision = None
     update.has_deltas = bool(_parse_number(result.stdout, "matched_bytes"))
+    update.has_compaction = bool(_parse_number(result.stdout, "compacted_pack_bytes"))
     if not confirmed:
         update.refused = result.returncode in (1, 4) and UNKNOWN_OUTCOME_TEXT not in result.stderr
         update.message = f"exit {result.returncode}: {result.stderr[-400:]}"

@@ -15,6 +15,7 @@ CONCURRENT_DATA_LOSS_COUNT_MAX = 2
 CONCURRENT_FAULT_COUNT_MAX = 4
 SHORT_DURATION_RANGE_S = (0.1, 1.5)
 LONG_DURATION_RANGE_S = (4.0, 15.0)  # Longer than the manifest lifetime and request timeouts.
+TAKEOVER_LONG_FAULT_PROBABILITY = 0.3
 
 
 class PlannedFault(NamedTuple):
@@ -30,6 +31,20 @@ def list_fault_cases(roles: set[str]) -> list[tuple[str, str]]:
     cases = [(role, kind) for role in sorted(roles) for kind in (*NODE_FAULTS, *LINK_FAULTS)]
     cases += SERVER_FAULT_CASES
     return cases + [("mount", "worker_kill"), ("mount", "worker_kill"), ("mount", "reload")]
+
+
+def generate_takeover_rounds(seed: int,
+                             roles_by_node: dict[str, str]) -> Iterator[list[PlannedFault]]:
+    """Like `generate_rounds`, with only the faults under which a standby must take over unaided.
+
+    It needs a majority of voters, so a round restarts at most one replica.
+    """
+    for plans in generate_rounds(seed, roles_by_node, TAKEOVER_LONG_FAULT_PROBABILITY):
+        plans = [plan for plan in plans if plan.kind not in ("fewer_replicas", "stale_origin")]
+        restarts = [plan for plan in plans if roles_by_node[plan.node] == "replica"
+                    and plan.kind in ("kill", "terminate", *DATA_LOSS_FAULTS)]
+        if plans and len(restarts) <= 1:
+            yield plans
 
 
 def generate_rounds(seed: int, roles_by_node: dict[str, str],

@@ -33,6 +33,10 @@ def move_replicas(deployment: Deployment, administrator: Administrator) -> Itera
     administrator.replace_replicas([link.url for link in old_links], new_urls)
     for mount in deployment.list_nodes("mount"):
         wait_until(lambda: _list_replica_urls(mount) == new_urls, f"new replicas on {mount.name}")
+    # A proxy fetches the list by itself, possibly after its mounts.
+    for proxy in deployment.list_nodes("proxy"):
+        wait_until(lambda: all(f"allowing the published replica {url}" in proxy.read_log()
+                               for url in new_urls), f"new replicas on {proxy.name}")
     for link in old_links:
         link.set_target(None)
     yield

@@ -4,6 +4,7 @@ import argparse
 import gzip
 import http.server
 import json
+import math
 import signal
 import threading
 import time
@@ -68,17 +69,24 @@ class Coordinator(http.server.ThreadingHTTPServer):
             self._document_added.wait_for(lambda: name in self._documents, POLL_TIMEOUT_S)
             return self._documents.get(name, gzip.compress(b"null"))
 
-    def collect_reports(self, name: str, count: int) -> list[Record]:
-        """Waits for `count` machines to request `name`. Returns fewer reports after a timeout."""
+    def _collect_reports(self, name: str, count: int, straggler_timeout_s: float) -> list[Record]:
+        deadline = time.monotonic() + self._timeout_s
         with self._lock:
             reports = self._reports.setdefault(name, {})
-            self._report_added.wait_for(lambda: len(reports) >= count, self._timeout_s)
+            self._report_added.wait_for(lambda: 2 * len(reports) >= count, self._timeout_s)
+            self._report_added.wait_for(lambda: len(reports) >= count,
+                                        min(straggler_timeout_s, deadline - time.monotonic()))
             print(f"{time.strftime('%X')} {name}: {len(reports)} of {count} machines", flush=True)
             return list(reports.values())
 
-    def run_barrier(self, name: str, count: int) -> list[Record]:
-        """Collects the reports for `name`, and answers each machine with their host names."""
-        reports = self.collect_reports(name, count)
+    def run_barrier(self, name: str, count: int,
+                    straggler_timeout_s: float = math.inf) -> list[Record]:
+        """Waits for `count` machines to request `name`, and answers each with their host names.
+
+        Returns fewer reports after the barrier timeout, or `straggler_timeout_s` after half of the
+        machines have reported.
+        """
+        reports = self._collect_reports(name, count, straggler_timeout_s)
         self.publish_document(name, {report["sender"]: report["host"] for report in reports})
         return reports
 

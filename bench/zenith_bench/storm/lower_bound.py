@@ -1,4 +1,4 @@
-"""Measures a worker's job on warm local disk, and a plain download of that job's bytes."""
+"""Measures a worker's job on a local copy in memory, and a plain download of that job's bytes."""
 
 import argparse
 import concurrent.futures
@@ -31,6 +31,10 @@ CONNECTIONS_PER_SOURCE = 2
 CHUNK_BYTES = 1 << 20
 FIRST_PORT = 9000
 LOCAL_RUN_COUNT = 3
+# Files that no job has read are fetched one by one, many of them across the WAN.
+COPY_PROCESS_COUNT = 32
+# A machine that takes this much longer than the median for a step gets no bound.
+STRAGGLER_TIMEOUT_S = 45
 
 
 class DownloadServer(socketserver.ThreadingTCPServer):
@@ -77,8 +81,13 @@ def measure_local_start(paths: Workspace, worker: Worker, job: Job,
                         arguments: argparse.Namespace) -> float:
     """Copies the release from the mount of `worker`, and returns the job's median time there."""
     tree = Tree("local", paths.make_directory("local"), job.tree.releases)
-    run_checked(["cp", "--archive", worker.mount_point / tree.releases[0], tree.directory])
-    run_checked(["sync", "--file-system", tree.directory])
+    # Writing and deleting 200,000 files takes minutes on a slow disk. The mount ends with this run.
+    run_checked(["mount", "--types=tmpfs", "tmpfs", tree.directory])
+    copy = tree.directory / tree.releases[0]
+    copy.mkdir()
+    with concurrent.futures.ThreadPoolExecutor(COPY_PROCESS_COUNT) as executor:
+        list(executor.map(lambda entry: run_checked(["cp", "--archive", entry, copy]),
+                          (worker.mount_point / tree.releases[0]).iterdir()))
     system = LocalDisk("local")
     system.publish_tree(tree)
     with ProcessGroup(paths.log_directory) as group:
@@ -125,7 +134,6 @@ def measure_bounds(paths: Workspace, client: CoordinatorClient, worker: Worker, 
 
 
 def coordinate_measurements(coordinator: Coordinator, worker_count: int) -> list[Record]:
-    worker_count = len(coordinator.run_barrier("local-runs-ended", worker_count))
-    for turn in range(TURN_COUNT):
-        coordinator.run_barrier(f"download-{turn}", worker_count)
-    return coordinator.run_barrier("bounds", worker_count)
+    for name in ("local-runs-ended", *(f"download-{turn}" for turn in range(TURN_COUNT))):
+        worker_count = len(coordinator.run_barrier(name, worker_count, STRAGGLER_TIMEOUT_S))
+    return coordinator.run_barrier("bounds", worker_count, STRAGGLER_TIMEOUT_S)

@@ -71,6 +71,8 @@ def summarize_storm(storm: Record, storms: Iterable[Record]) -> dict[str, str]:
                 "proxy GB": sum_metric(workers, "fetch_bytes") / 1e9,
                 "proxy CPU s": sum(proxy["cpu_s"] for proxy in proxies),
                 "worker CPU s": get_percentile((worker["cpu_s"] for worker in workers), 0.5),
+                "p50 steal s": get_percentile((worker["steal_s"] for worker in workers), 0.5),
+                "max steal s": get_percentile((worker["steal_s"] for worker in workers), 1),
                 "max upload ratio": get_percentile(upload_ratios, 1),
                 "compute %": 100 * sum(worker["compute_cpu_s"] for worker in workers)
                 / compute_demand_s,
@@ -88,23 +90,31 @@ def format_summary(storms: dict[str, Record]) -> str:
 
 
 def plot_storms(storms: dict[str, Record], output: Path, title: str) -> None:
+    """Draws one panel per arrival window, and the runs of one system in one color."""
     # Imported here, because the roles do not need Matplotlib.
     from matplotlib.figure import Figure
 
-    figure = Figure(figsize=(8, 4.5), layout="constrained")
-    axes = figure.subplots()
-    for name, storm in storms.items():
-        workers = list_successful_workers(storm)
-        axes.plot([worker["arrival_s"] for worker in workers],
-                  [worker["start_s"] for worker in workers], ".",
-                  label=f"{name}: p99 {summarize_storm(storm, [])['p99 s']} s")
-    if bounds := list_bounds(next(iter(storms.values())), storms.values()):
-        axes.axhspan(statistics.median(bounds), get_percentile(bounds, 0.99), color="0.85",
-                     label="lower bound, p50 to p99")
-    axes.set(title=title, xlabel="arrival, seconds into the storm", ylim=0,
-             ylabel="start time in seconds, mount included")
-    axes.grid(alpha=0.3)
-    axes.legend()
+    windows = sorted({storm["window_s"] for storm in storms.values()}, reverse=True)
+    systems = sorted({storm["system"] for storm in storms.values()})
+    bounds = list_bounds(next(iter(storms.values())), storms.values())
+    figure = Figure(figsize=(4 + 3 * len(windows), 4.5), layout="constrained")
+    panels = figure.subplots(1, len(windows), sharey=True, squeeze=False)[0]
+    for axes, window_s in zip(panels, windows):
+        for index, system in enumerate(systems):
+            workers = [worker for storm in storms.values()
+                       if (storm["window_s"], storm["system"]) == (window_s, system)
+                       for worker in list_successful_workers(storm)]
+            axes.plot([worker["arrival_s"] for worker in workers],
+                      [worker["start_s"] for worker in workers], "xo+s"[index % 4],
+                      color=f"C{index}", markersize=4, alpha=0.7, label=system)
+        if bounds:
+            axes.axhspan(statistics.median(bounds), get_percentile(bounds, 0.99), color="0.85",
+                         label="lower bound, p50 to p99")
+        axes.set(title=f"Arrivals within {window_s:g} s", xlabel="arrival, seconds into the storm")
+        axes.grid(alpha=0.3)
+    panels[0].set(ylim=0, ylabel="start time in seconds, mount included")
+    panels[0].legend()
+    figure.suptitle(title)
     figure.savefig(output, dpi=120)
 
 

@@ -42,10 +42,11 @@ Status VisitExtents(const TreeReader& reader, const Manifest& manifest, ObjectWa
 }  // namespace
 
 PackPurger::PackPurger(const ObjectLoader& loader, const TreeReader& reader, ObjectStore& objects,
-                       const PurgeRequest& request, StoredCopies copies)
+                       ObjectWriter writer, const PurgeRequest& request, StoredCopies copies)
     : loader_(loader),
       reader_(reader),
       objects_(objects),
+      writer_(std::move(writer)),
       request_(request),
       copies_(std::move(copies)),
       purged_walker_(kWalkThreadCount),
@@ -92,7 +93,7 @@ StatusOr<bool> PackPurger::AddManifest(const Manifest& manifest) {
 
 Status PackPurger::WriteObject(const ObjectRef& object, const std::string& bytes) {
   copies_.searched_objects.insert(GetHashPrefix(object.hash));
-  return request_.dry_run ? OkStatus() : objects_.Put(object.hash, bytes);
+  return request_.dry_run ? OkStatus() : writer_(object, bytes);
 }
 
 PurgedPacks PackPurger::ListPurgedPacks() const {

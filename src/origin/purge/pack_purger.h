@@ -20,8 +20,9 @@ struct StoredCopies {
 // moves. The arguments must outlive it. Not thread-safe.
 class PackPurger {
  public:
+  // `writer` stores into `objects`.
   PackPurger(const ObjectLoader& loader, const TreeReader& reader, ObjectStore& objects,
-             const PurgeRequest& request, StoredCopies copies);
+             ObjectWriter writer, const PurgeRequest& request, StoredCopies copies);
 
   // Searches the stored objects that it has not searched yet.
   Status ScanNewObjects(const std::stop_token& stop_token);
@@ -64,6 +65,7 @@ class PackPurger {
   const ObjectLoader& loader_;
   const TreeReader& reader_;
   ObjectStore& objects_;
+  const ObjectWriter writer_;
   const PurgeRequest& request_;
   StoredCopies copies_;
   ObjectWalker purged_walker_;

@@ -32,13 +32,13 @@ Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, Purge
 
 }  // namespace
 
-PurgeBuilder::PurgeBuilder(ObjectLoader loader, ObjectStore& objects, const PurgeRequest& request,
-                           StoredCopies copies)
+PurgeBuilder::PurgeBuilder(ObjectLoader loader, ObjectWriter writer, ObjectStore& objects,
+                           const PurgeRequest& request, StoredCopies copies)
     : loader_(std::move(loader)),
       writer_(std::bind_front(&PackPurger::WriteObject, &packs_)),
       request_(request),
       reader_(loader_),
-      packs_(loader_, reader_, objects, request, std::move(copies)) {}
+      packs_(loader_, reader_, objects, std::move(writer), request, std::move(copies)) {}
 
 StatusOr<PurgeReport> PurgeBuilder::Prepare(const Manifest& head,
                                             const std::stop_token& stop_token) {
@@ -60,7 +60,9 @@ StatusOr<PurgeDraft> PurgeBuilder::RewriteRevisions(const Manifest& head) {
   draft.report.pack_count = purged_packs.size();
   ZENITH_ASSIGN_OR_RETURN(const auto index,
                           RevisionIndex::Open(reader_, draft.manifest.revision_index));
+  draft.report.sharing_paths = sharing_paths_;
   ZENITH_RETURN_IF_ERROR(ReportRevisions(index, *trees_, draft.report));
+  sharing_paths_ = draft.report.sharing_paths;
   if (request_.dry_run) return draft;
   for (ObjectRef* root : {&draft.manifest.root, &draft.manifest.revision_index}) {
     ZENITH_ASSIGN_OR_RETURN(const auto result, trees_->RewriteCatalog(*root));

@@ -23,9 +23,10 @@ struct PurgeDraft {
 // pack of the older ones is rewritten. Not thread-safe.
 class PurgeBuilder {
  public:
-  // `loader` reads `objects`, and must be thread-safe. The references must outlive this object.
-  PurgeBuilder(ObjectLoader loader, ObjectStore& objects, const PurgeRequest& request,
-               StoredCopies copies);
+  // `loader` reads `objects`, and must be thread-safe. `writer` stores into them. The references
+  // must outlive this object.
+  PurgeBuilder(ObjectLoader loader, ObjectWriter writer, ObjectStore& objects,
+               const PurgeRequest& request, StoredCopies copies);
 
   // Searches all new objects, and does the work for `head`. Commits may continue meanwhile.
   StatusOr<PurgeReport> Prepare(const Manifest& head, const std::stop_token& stop_token);
@@ -43,6 +44,8 @@ class PurgeBuilder {
   const TreeReader reader_;
   PackPurger packs_;
   std::unique_ptr<TreeRewriter> trees_;
+  // Of all rounds, because the new packs keep a file's bytes even if its revisions expire.
+  std::set<std::string> sharing_paths_;
 };
 
 // Keeps the rule that a manifest reaches no pack of its purge list. If `draft` reaches one, a

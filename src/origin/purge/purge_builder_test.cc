@@ -60,7 +60,11 @@ class PurgeBuilderTest : public OriginTest {
       loaded_hashes_.insert(object.hash);
       return objects_->Get(object);
     };
-    return std::make_unique<PurgeBuilder>(load_object, *objects_, request, StoredCopies());
+    const auto store_object = [this](const ObjectRef& object, const std::string& bytes) {
+      return objects_->Put(object.hash, bytes);
+    };
+    return std::make_unique<PurgeBuilder>(load_object, store_object, *objects_, request,
+                                          StoredCopies());
   }
 
   std::vector<Hash> ListPurgedPacksOf(const PurgeDraft& draft) {
@@ -119,6 +123,27 @@ TEST_F(PurgeBuilderTest, FinishReadsNoUnchangedCatalogAndNoPackAgain) {
   EXPECT_FALSE(loaded_hashes_.contains(ComputeHash("keptsecret")));
   for (const ObjectRef& catalog : draft.unchanged_catalogs)
     EXPECT_FALSE(earlier_hashes.contains(catalog.hash) && loaded_hashes_.contains(catalog.hash));
+}
+
+// The new pack keeps the bytes that the file shares, so the operator must learn of it.
+TEST_F(PurgeBuilderTest, ReportsASharingFileWhoseRevisionExpiresMeanwhile) {
+  TestUpload upload;
+  Entry archive = upload.AddFile("archive", {"secret", "other"});
+  const Entry secret{.name = "secret",
+                     .size = 6,
+                     .content_hash = ComputeHash("secret"),
+                     .extents = {archive.extents.front()}};
+  const ObjectRef root = upload.AddDirectory({std::move(archive), secret});
+  const uint64_t revision =
+      Begin()->Commit({Operation::MakePut({"a"}, root)}, upload.objects()).value().revision;
+  ASSERT_OK(Begin()->Commit({Operation::MakeRemove({"a", "archive"})}));
+  const PurgeRequest request = MakeRequest(/*has_fingerprints=*/false);
+  const auto builder = MakeBuilder(request);
+  ASSERT_OK(builder->Prepare(ReadManifest(), {}));
+  ASSERT_OK(Begin()->Commit({Operation::MakeExpireRevisions({revision})}));
+  const PurgeReport report = builder->Finish(ReadManifest()).value().report;
+  EXPECT_THAT(report.revisions, testing::Not(testing::Contains(revision)));
+  EXPECT_THAT(report.sharing_paths, testing::ElementsAre("/a/archive"));
 }
 
 TEST_F(PurgeBuilderTest, APublishIsCommittedWhileThePacksAreRewritten) {

@@ -195,6 +195,20 @@ TEST_F(PartFetcherTest, ALargeDemandedRangeWaitsForItsPack) {
   EXPECT_THAT(TakeRequests(), ElementsAre("whole"));
 }
 
+TEST_F(PartFetcherTest, ADemandedQuarterOfAPackArrivesBeforeThePack) {
+  HoldRequest("whole");
+  EXPECT_EQ(ReadRange({0, pack_.size / 4}), kCacheMiss);
+  EXPECT_THAT(TakeRequests(2), ElementsAre("bytes=0-499999", "whole"));
+}
+
+TEST_F(PartFetcherTest, EarlierRangesCountTowardTheQuarterThatMayPrecedeAPack) {
+  EXPECT_EQ(ReadRange({0, pack_.size / 4 - 2}, kGuess), kCacheMiss);
+  WaitUntilCached({{0, pack_.size / 4 - 2}});
+  TakeRequests();
+  EXPECT_EQ(ReadRange({1'000'000, 3}), kCacheMiss);
+  EXPECT_THAT(TakeRequests(), ElementsAre("whole"));
+}
+
 TEST_F(PartFetcherTest, TheFirstGuessesOfAWorkerFetchOnlyTheirRanges) {
   for (uint64_t offset = 1; offset < proxy_tuning::kMaxMissesPerPack; ++offset) {
     EXPECT_EQ(ReadRange({offset, 1}, kGuess), kCacheMiss);

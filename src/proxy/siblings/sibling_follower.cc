@@ -20,23 +20,21 @@ void SiblingFollower::Poll(Follower& follower) {
   MutexLock lock(mutex_);
   const std::string url = fmt::format("{}{}?instance={}&after={}", follower.url, kSiblingUrlPath,
                                       follower.cursor.instance_id, follower.cursor.entry_number);
-  const LogCursor cursor = follower.cursor;
   lock.unlock();
   client_.Start({.url = url,
                  .headers = siblings_.MakeRequestHeaders(follower.url),
                  .max_response_bytes = 4 * kMiB,
                  .connect_timeout = kSiblingStallTimeout,
                  .stall_timeout = kSiblingStallTimeout},
-                [this, &follower, cursor](const StatusOr<HttpClientResponse>& response) {
+                [this, &follower](const StatusOr<HttpClientResponse>& response) {
                   if (absl::IsCancelled(response.status())) return;
                   const Status status = CheckUpstreamResult(follower.url, response);
-                  HandlePage(follower, cursor,
+                  HandlePage(follower,
                              status.ok() ? DecodeSharedObjectPage(response->body) : status);
                 });
 }
 
-void SiblingFollower::HandlePage(Follower& follower, LogCursor requested_cursor,
-                                 const StatusOr<SharedObjectPage>& page) {
+void SiblingFollower::HandlePage(Follower& follower, const StatusOr<SharedObjectPage>& page) {
   const MutexLock lock(mutex_);
   follower.is_self = page.ok() && page->end.instance_id == log_.instance_id();
   if (follower.is_self) return;
@@ -45,32 +43,42 @@ void SiblingFollower::HandlePage(Follower& follower, LogCursor requested_cursor,
     LogWarning("cannot use a sibling: {}", page.status());
   }
   follower.last_result = page.status();
-  // A failed copy may have reset the cursor during the poll.
-  const bool takes_page = page.ok() && follower.cursor == requested_cursor &&
-                          follower.pending_copy_count < kMaxObjectsPerPage;
+  const bool takes_page = page.ok() && follower.queued_parts.size() < kMaxObjectsPerPage;
   const bool has_more_pages = takes_page && page->objects.size() == kMaxObjectsPerPage;
   if (takes_page) {
     follower.cursor = page->end;
     for (const ObjectPart& part : page->objects) {
       if (!siblings_.ShouldHoldCopy(part.object.hash)) continue;
       log_.RecordSharing(part.object);
-      if (!cache_.Contains(part)) StartCopy(follower, part);
+      if (!cache_.Contains(part)) follower.queued_parts.push_back(part);
     }
   }
+  follower.may_copy = page.ok();
+  StartCopies(follower);
   client_.Schedule(has_more_pages ? std::chrono::milliseconds(0) : kSiblingPollInterval,
                    [this, &follower] { Poll(follower); });
 }
 
-void SiblingFollower::StartCopy(Follower& follower, const ObjectPart& part) {
-  ++follower.pending_copy_count;
-  const auto finish_copy = [this, &follower](const StatusOr<MissResult>& result) {
-    const MutexLock lock(mutex_);
-    --follower.pending_copy_count;
-    const Status& status = result.status();
-    if (!status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status))
-      follower.cursor = {};
-  };
-  fetcher_.Fetch({part, {.sibling_url = follower.url}, FetchPriority::kBackground}, {finish_copy});
+void SiblingFollower::StartCopies(Follower& follower) {
+  while (follower.may_copy && follower.running_copy_count < kMaxConcurrentCopies &&
+         !follower.queued_parts.empty()) {
+    const ObjectPart part = std::move(follower.queued_parts.front());
+    follower.queued_parts.pop_front();
+    if (cache_.Contains(part)) continue;
+    ++follower.running_copy_count;
+    const auto finish_copy = [this, &follower, part](const StatusOr<MissResult>& result) {
+      const MutexLock lock(mutex_);
+      --follower.running_copy_count;
+      const Status& status = result.status();
+      if (!status.ok() && !absl::IsNotFound(status) && !absl::IsDataLoss(status)) {
+        follower.queued_parts.push_front(part);
+        follower.may_copy = false;
+      }
+      StartCopies(follower);
+    };
+    fetcher_.Fetch({part, {.sibling_url = follower.url}, FetchPriority::kBackground},
+                   {finish_copy});
+  }
 }
 
 nlohmann::json SiblingFollower::DescribeSiblings() const {
@@ -78,8 +86,9 @@ nlohmann::json SiblingFollower::DescribeSiblings() const {
   const MutexLock lock(mutex_);
   for (const Follower& follower : followers_) {
     if (follower.is_self) continue;
+    const size_t copy_count = follower.queued_parts.size() + follower.running_copy_count;
     nlohmann::json& sibling = siblings.emplace_back(
-        nlohmann::json{{"url", follower.url}, {"pending_copies", follower.pending_copy_count}});
+        nlohmann::json{{"url", follower.url}, {"pending_copies", copy_count}});
     if (!follower.last_result.ok()) sibling["error"] = GetMessage(follower.last_result);
   }
   return siblings;

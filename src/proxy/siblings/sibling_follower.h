@@ -1,6 +1,7 @@
 // Polls the logs of a proxy's siblings, and copies the objects that it should hold.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <nlohmann/json_fwd.hpp>
 
@@ -24,15 +25,16 @@ class SiblingFollower {
     std::string url;
     LogCursor cursor;
     Status last_result = UnavailableError("it has not responded yet");
-    size_t pending_copy_count = 0;
+    std::deque<ObjectPart> queued_parts;  // About two pages at most.
+    size_t running_copy_count = 0;
+    bool may_copy = false;  // False from a failed copy or poll until the next successful poll.
     bool is_self = false;
     LogThrottle log_throttle{std::chrono::minutes(10), 1};
   };
 
   void Poll(Follower& follower);
-  void HandlePage(Follower& follower, LogCursor requested_cursor,
-                  const StatusOr<SharedObjectPage>& page);
-  void StartCopy(Follower& follower, const ObjectPart& part) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void HandlePage(Follower& follower, const StatusOr<SharedObjectPage>& page);
+  void StartCopies(Follower& follower) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   SiblingSet& siblings_;
   SharedObjectLog& log_;

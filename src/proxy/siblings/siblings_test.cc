@@ -4,6 +4,7 @@
 #include "proxy/siblings/shared_object_log.h"
 #include "proxy/siblings/sibling_set.h"
 #include "proxy/testing/proxy_fixture.h"
+#include "proxy/tuning.h"
 #include "test_main/test_clock.h"
 
 namespace zenith {
@@ -257,6 +258,36 @@ TEST_F(SiblingTest, ASiblingsRequestIsNotForwardedAndWaitsForNoForwardedOne) {
   EXPECT_EQ(second_.CountRequests(std::string(kSiblingUrlPath) + path), 1);
   EXPECT_EQ(second_.CountRequests(path), 1);
   EXPECT_EQ(first_.CountRequests(path), 1);
+}
+
+TEST_F(SiblingTest, RepeatsABoundedNumberOfFailedCopiesAndThenCopiesAll) {
+  std::vector<std::string> contents;
+  SharedObjectPage page;
+  const auto get_path = [](const std::string& content) {
+    return std::string(kSiblingUrlPath) + MakePartUrlPath({MakeReference(content)});
+  };
+  while (contents.size() < 2 * proxy_tuning::kMaxConcurrentCopies) {
+    page.objects.push_back({MakeReference(contents.emplace_back(MakeContent(true)))});
+    second_.SetResponse(get_path(contents.back()), {503});
+  }
+  second_.SetResponse(std::string(kSiblingUrlPath),
+                      {200, {}, HttpBody::FromString(EncodeSharedObjectPage(page))});
+  UseSibling(second_.url());
+  const auto count_requests = [&](const std::string& content) {
+    return second_.CountRequests(get_path(content));
+  };
+  ASSERT_TRUE(WaitUntil([&] { return count_requests(contents.front()) >= 3; }));
+  ASSERT_LE(std::ranges::count_if(contents, count_requests), proxy_tuning::kMaxConcurrentCopies);
+
+  second_.SetResponse(std::string(kSiblingUrlPath),
+                      {200, {}, HttpBody::FromString(EncodeSharedObjectPage({}))});
+  for (const std::string& content : contents) {
+    second_.SetResponse(get_path(content), {200, {}, HttpBody::FromString(content)});
+  }
+  for (const std::string& content : contents) {
+    ASSERT_TRUE(WaitUntil(
+        [&] { return client_->FetchBody({.url = proxy_->url() + get_path(content)}).ok(); }));
+  }
 }
 
 TEST_F(SiblingTest, AsksNoProxyThatDoesNotAnswerPolls) {

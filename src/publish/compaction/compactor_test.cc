@@ -24,16 +24,20 @@ class CompactionTest : public StartPackFixture {
     for (const auto& [path, content] : files_) content_bytes += static_cast<double>(content.size());
     return static_cast<double>(FetchRelease(release).pack_bytes) / content_bytes;
   }
+
+  void RemoveDebugFilesAndCheckRepack() {
+    RemoveDebugFiles();
+    Publish("v1");
+    ASSERT_GT(GetStoredRatio("v1"), 1.5);
+    EXPECT_TRUE(Repack("v1"));
+    EXPECT_LE(GetStoredRatio("v1"), 1.2);
+    EXPECT_FALSE(Repack("v1"));
+  }
 };
 
 TEST_F(CompactionTest, RepackLeavesTheBytesOfRemovedFilesBehind) {
   Publish("v1");
-  RemoveDebugFiles();
-  Publish("v1");
-  ASSERT_GT(GetStoredRatio("v1"), 1.5);
-  EXPECT_TRUE(Repack("v1"));
-  EXPECT_LE(GetStoredRatio("v1"), 1.2);
-  EXPECT_FALSE(Repack("v1"));
+  RemoveDebugFilesAndCheckRepack();
   EXPECT_FALSE(Publish("v1"));
 }
 
@@ -58,12 +62,7 @@ TEST_F(CompactionTest, DeltasKeepTheirContent) {
   }
   Publish("v1");
   ASSERT_GT(stats_->matched_bytes, kMiB);
-  RemoveDebugFiles();
-  Publish("v1");
-  ASSERT_GT(GetStoredRatio("v1"), 1.5);
-  EXPECT_TRUE(Repack("v1"));
-  EXPECT_LE(GetStoredRatio("v1"), 1.2);
-  EXPECT_FALSE(Repack("v1"));
+  RemoveDebugFilesAndCheckRepack();
 }
 
 TEST_F(CompactionTest, PacksOfOtherPathsStayUnlessRequested) {

@@ -1,10 +1,13 @@
 #include "publish/review/link_guard.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "base/thread_pool.h"
+#include "catalog/revision_index.h"
 #include "catalog/tree_diff.h"
 #include "catalog/tree_shape.h"
 #include "publish/review/link_resolver.h"
@@ -19,6 +22,8 @@ using namespace publish_tuning;
 // level. Only the publisher runs it, so it delays no other commit.
 constexpr uint64_t kMaxSearchedEntryCount = 1'000'000;
 constexpr size_t kMaxSearchedDepth = 32;
+// It reads each catalog once, and a full cache fragments the heaps of its threads.
+constexpr uint64_t kSearchCacheBytes = 8 * kMiB;
 // A smaller tree is searched under the commit lock, within about 40 ms.
 constexpr uint64_t kMinPresearchedEntryCount = 10'000;
 
@@ -54,6 +59,18 @@ StatusOr<std::vector<TreePath>> ListDependentLinks(const TreeReader& reader, con
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, nullptr, &top, visit));
   return links;
+}
+
+// Returns null if the source of `copy` is absent.
+StatusOr<EntryPtr> LoadCopySource(const TreeReader& reader, const Manifest& head,
+                                  const Operation& copy) {
+  RevisionRecord record{.root = head.root};
+  if (copy.revision) {
+    ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(record, index.GetRevision(*copy.revision));
+  }
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr root, reader.LoadRoot(record.root));
+  return reader.LookUpPath(std::move(root), copy.source_path);
 }
 
 class BrokenLinkFinder {
@@ -112,6 +129,11 @@ class BrokenLinkFinder {
   // holds only the directories that have catalogs of their own.
   Status SearchTopLevels() {
     if (removal_scopes_.empty()) return OkStatus();
+    CatalogCache& cache = *change_.reader.cache();
+    cache.SetCapacity(kSearchCacheBytes);
+    const absl::Cleanup restore_capacity = [&] {
+      cache.SetCapacity(TreeReader::kDefaultCacheBytes);
+    };
     std::vector<Directory> level = {{{}, change_.after->listing}};
     std::map<size_t, Level> deeper_levels;  // By the size of their paths.
     size_t directory_count = 0;
@@ -162,7 +184,7 @@ class BrokenLinkFinder {
       for (const auto& [path, link] : links) {
         ZENITH_RETURN_IF_ERROR(CheckLink(path, link, Scope::kAbove));
       }
-      for (auto& [depth, found] : levels) {
+      for (auto& [depth, found] : std::exchange(levels, {})) {
         deeper_levels[depth].inlined_name_count += found.inlined_name_count;
         std::ranges::move(found.directories, back_inserter(deeper_levels[depth].directories));
       }
@@ -303,26 +325,30 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
   return finder.description();
 }
 
-OutgoingLinks ListOutgoingLinks(const TreeReader& reader, const ObjectRef& head_root,
+OutgoingLinks ListOutgoingLinks(const TreeReader& reader, const Manifest& head,
                                 std::span<const Operation> operations) {
   OutgoingLinks outgoing_links;
-  const auto search_put = [&](const Operation& put) -> Status {
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr top, reader.LoadRoot(put.root_catalog));
-    if (GetSubtreeCounts(*top).entry_count < kMinPresearchedEntryCount) return OkStatus();
-    const auto overlaps_put = [&](const Operation& other) {
-      return other.EditsTree() &&
-             (HasPathPrefix(other.path, put.path) || HasPathPrefix(put.path, other.path));
-    };
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(head_root));
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, reader.LookUpPath(root, put.path));
-    if (replaced != nullptr || std::ranges::count_if(operations, overlaps_put) > 1)
+  uint64_t remaining_copied_count = kMaxCopiedLinkSearchEntryCount;
+  const auto search_tree = [&](const Operation& operation) -> Status {
+    const bool is_copy = operation.type == Operation::Type::kCopy;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr top, is_copy ? LoadCopySource(reader, head, operation)
+                                                        : reader.LoadRoot(operation.root_catalog));
+    const uint64_t entry_count = IsDirectory(top.get()) ? GetSubtreeCounts(*top).entry_count : 0;
+    if (entry_count < kMinPresearchedEntryCount ||
+        (is_copy && entry_count > remaining_copied_count)) {
       return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(auto links, ListDependentLinks(reader, put.path, *top));
-    outgoing_links[put.path] = std::move(links);
+    }
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(head.root));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, reader.LookUpPath(root, operation.path));
+    if (replaced != nullptr) return OkStatus();
+    if (is_copy) remaining_copied_count -= entry_count;
+    ZENITH_ASSIGN_OR_RETURN(auto links, ListDependentLinks(reader, operation.path, *top));
+    outgoing_links[operation.path] = {top->listing, std::move(links)};
     return OkStatus();
   };
   for (const Operation& operation : operations) {
-    if (operation.type == Operation::Type::kPut) search_put(operation).IgnoreError();
+    if (operation.type == Operation::Type::kPut || operation.type == Operation::Type::kCopy)
+      search_tree(operation).IgnoreError();
   }
   return outgoing_links;
 }
@@ -363,8 +389,9 @@ StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
     };
     ZENITH_ASSIGN_OR_RETURN(const TreeChange subtree, change.SelectSubtree(operation.path));
     if (const auto found = outgoing_links.find(operation.path);
-        found != outgoing_links.end() && subtree.before == nullptr) {
-      for (const TreePath& path : found->second) ZENITH_RETURN_IF_ERROR(check_link(path));
+        found != outgoing_links.end() && subtree.before == nullptr &&
+        IsDirectory(subtree.after.get()) && *subtree.after->listing == *found->second.listing) {
+      for (const TreePath& path : found->second.links) ZENITH_RETURN_IF_ERROR(check_link(path));
       continue;
     }
     ZENITH_RETURN_IF_ERROR(

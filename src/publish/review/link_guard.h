@@ -10,6 +10,7 @@
 #include <string>
 
 #include "format/change_set.h"
+#include "format/manifest.h"
 #include "publish/review/change_summary.h"
 
 namespace zenith {
@@ -29,19 +30,23 @@ StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
                                                     std::span<const Operation> operations,
                                                     LinkSearch search);
 
-// By the path of a put, the paths of its symlinks that lead to no file of its own tree. No other
-// change can break the remaining ones.
-using OutgoingLinks = std::map<TreePath, std::vector<TreePath>>;
+struct SearchedTree {
+  ListingPtr listing;  // Of its top directory.
+  // The symlinks that lead to no file of the tree itself. No other change can break the others.
+  std::vector<TreePath> links;
+};
+// By the path of a put or copy.
+using OutgoingLinks = std::map<TreePath, SearchedTree>;
 
-// Searches each large put that creates its path in `head_root`, and that no other operation
-// overlaps. Omits a put whose tree it cannot read.
-OutgoingLinks ListOutgoingLinks(const TreeReader& reader, const ObjectRef& head_root,
+// Searches each large put or copy that creates its path in `head`. Omits a tree that it cannot
+// read.
+OutgoingLinks ListOutgoingLinks(const TreeReader& reader, const Manifest& head,
                                 std::span<const Operation> operations);
 
 // Returns a sentence about a link anywhere in the written trees that leads to no file after
 // `change`, but to one in the tree that the publisher intended. Calls `load_intended_root` at most
 // once, and finds nothing if it returns null. A copy that is too large to search also gets a
-// sentence. Of a new tree in `outgoing_links`, it reads only those links.
+// sentence. Of a new tree that equals one in `outgoing_links`, it reads only those links.
 StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
     const TreeChange& change, std::span<const Operation> operations,
     absl::FunctionRef<EntryPtr()> load_intended_root, const OutgoingLinks& outgoing_links = {});

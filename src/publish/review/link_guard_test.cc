@@ -3,6 +3,7 @@
 #include "base/testing/status_matchers.h"
 #include "catalog/listing_builder.h"
 #include "catalog/tree_builder.h"
+#include "catalog/tree_operations.h"
 
 namespace zenith {
 namespace {
@@ -37,36 +38,75 @@ TEST(LinkGuardTest, RestoredLinkConflictsWithRemovalOfItsTarget) {
   EXPECT_EQ(DescribeRollbackConflict({MakeSymlinkEntry("link", "../absent")}), "");
 }
 
-TEST(LinkGuardTest, ListsTheLinksThatDependOnOtherPaths) {
-  std::map<ObjectRef, std::string> objects;
-  const ObjectWriter writer = [&](const ObjectRef& object, std::string bytes) {
-    objects[object] = std::move(bytes);
+class OutgoingLinksTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    TreeBuilder builder(writer_);
+    ASSERT_OK(builder.BeginDirectory(MakeDirectoryEntry("")));
+    for (int index = 0; index < 10'000; ++index) {
+      ASSERT_OK(
+          builder.AddEntry({.name = fmt::format("{:05}", index), .content_hash = ComputeHash("")}));
+    }
+    for (const auto& [name, target] :
+         std::map<std::string, std::string>{{"absolute", "/sw/app/v2/00001"},
+                                            {"inner", "00001"},
+                                            {"other", "../v1"},
+                                            {"returning", "../v2/00001"},
+                                            {"through", "other/tool"}}) {
+      ASSERT_OK(builder.AddEntry(MakeSymlinkEntry(name, target)));
+    }
+    ASSERT_OK(builder.EndDirectory());
+    release_ = builder.Finish().value();
+    Entry source = *reader_.LoadRoot(release_).value();
+    source.name = "source";
+    head_.root = WriteRootCatalog(writer_, *MakeRoot({source})).value();
+  }
+
+  // Returns the conflict of `operations`, which were searched in `head_` and apply to that.
+  std::string DescribeConflict(std::span<const Operation> operations) {
+    const OutgoingLinks links = ListOutgoingLinks(reader_, head_, operations);
+    const auto apply_operations = [&](std::span<const Operation> applied) {
+      return std::make_shared<const Entry>(
+          ApplyTreeOperations({reader_, writer_, head_, 0, head_.root}, applied).value());
+    };
+    const TreeChange change{reader_, reader_.LoadRoot(head_.root).value(),
+                            apply_operations(operations)};
+    const auto load_intended_root = [&] { return apply_operations(operations.first(1)); };
+    return FindLinkWithLostTarget(change, operations, load_intended_root, links)
+        .value()
+        .value_or("");
+  }
+
+  std::map<ObjectRef, std::string> objects_;
+  const ObjectWriter writer_ = [this](const ObjectRef& object, std::string bytes) {
+    objects_[object] = std::move(bytes);
     return OkStatus();
   };
-  const TreeReader reader(
-      [&](const ObjectRef& object) -> StatusOr<std::string> { return objects.at(object); });
-  TreeBuilder builder(writer);
-  ASSERT_OK(builder.BeginDirectory(MakeDirectoryEntry("")));
-  for (int index = 0; index < 10'000; ++index) {
-    ASSERT_OK(
-        builder.AddEntry({.name = fmt::format("{:05}", index), .content_hash = ComputeHash("")}));
+  const TreeReader reader_{
+      [this](const ObjectRef& object) -> StatusOr<std::string> { return objects_.at(object); }};
+  const TreePath path_ = {"app", "v2"};
+  ObjectRef release_;
+  Manifest head_;
+};
+
+TEST_F(OutgoingLinksTest, ListsTheLinksThatDependOnOtherPaths) {
+  for (const Operation& operation : {Operation::MakePut(path_, release_),
+                                     Operation::MakeCopy({"source"}, path_, std::nullopt, false)}) {
+    const OutgoingLinks links = ListOutgoingLinks(reader_, head_, {&operation, 1});
+    ASSERT_EQ(links.size(), 1);
+    EXPECT_EQ(links.at(path_).links,
+              (std::vector<TreePath>{{"app", "v2", "other"}, {"app", "v2", "through"}}));
   }
-  for (const auto& [name, target] :
-       std::map<std::string, std::string>{{"absolute", "/sw/app/v2/00001"},
-                                          {"inner", "00001"},
-                                          {"other", "../v1"},
-                                          {"returning", "../v2/00001"},
-                                          {"through", "other/tool"}}) {
-    ASSERT_OK(builder.AddEntry(MakeSymlinkEntry(name, target)));
+}
+
+TEST_F(OutgoingLinksTest, TreeThatDiffersFromTheSearchedOneIsSearchedAgain) {
+  for (const Operation& operation : {Operation::MakePut(path_, release_),
+                                     Operation::MakeCopy({"source"}, path_, std::nullopt, false)}) {
+    EXPECT_EQ(DescribeConflict({&operation, 1}), "");
+    EXPECT_THAT(
+        DescribeConflict(std::array{operation, Operation::MakeRemove({"app", "v2", "00001"})}),
+        testing::HasSubstr("/app/v2/absolute"));
   }
-  ASSERT_OK(builder.EndDirectory());
-  const TreePath path = {"app", "v2"};
-  std::vector operations = {Operation::MakePut(path, builder.Finish().value())};
-  const ObjectRef head_root = WriteRootCatalog(writer, *MakeRoot({})).value();
-  EXPECT_EQ(ListOutgoingLinks(reader, head_root, operations),
-            (OutgoingLinks{{path, {{"app", "v2", "other"}, {"app", "v2", "through"}}}}));
-  operations.push_back(Operation::MakeRemove({"app", "v2", "00001"}));
-  EXPECT_EQ(ListOutgoingLinks(reader, head_root, operations), OutgoingLinks());
 }
 
 TEST(LinkGuardTest, CopyThatIsTooLargeToSearchIsAConflict) {

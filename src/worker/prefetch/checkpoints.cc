@@ -96,14 +96,13 @@ void CutOutCheckpoints(Slice& slice, std::vector<Candidate> checkpoints, BlockCa
 uint64_t ChooseProvenPercent(const PrefetchStream& stream, bool is_unordered) {
   // Only the urgent slices of such a job are read while its budget still limits it.
   if (is_unordered) return stream.is_urgent ? 100 : kSteadyProvenPercent;
-  const uint64_t available_bytes = stream.GetAvailableBytes();
-  const bool has_spare_budget = available_bytes > stream.limits.initial_bytes / 2;
+  const bool has_spare_budget = stream.HasSpareBudget();
   // A job that misses needs a growing budget, since it leaves predictions unread.
   if (stream.is_urgent) return has_spare_budget ? kSteadyProvenPercent : 100;
   // The job is small, or follows the replay so closely that its own requests prove enough.
   if (has_spare_budget) return 0;
   const bool lacks_lookahead =
-      available_bytes + stream.budget->GetLookaheadBytes() < stream.limits.initial_bytes;
+      stream.GetAvailableBytes() + stream.budget->GetLookaheadBytes() < stream.limits.initial_bytes;
   return lacks_lookahead ? 100 : kSteadyProvenPercent;
 }
 

@@ -55,6 +55,21 @@ TEST_F(CheckpointsTest, NineSinglePagesOfAPartlyReadFileProveTwoBlocks) {
   EXPECT_EQ(CountUnstoredBytes(), 9 * page_bytes_);
 }
 
+TEST_F(CheckpointsTest, TheCheckpointOfOneBlockOfAPartlyReadFileHasNoPageOfAnotherBlock) {
+  MakeSlice(2, /*is_read_whole=*/false);
+  const Slice original = slice_;
+  for (const size_t index : {0, 1}) {
+    slice_ = original;
+    EXPECT_EQ(ProveBlocks(slice_, {{slice_.blocks[index]}}, 1, cache_).size(), 1);
+    EXPECT_EQ(CountUnstoredBytes(), 9 * page_bytes_);
+    for (const PageRange& range : slice_.ranges) {
+      if (range.checkpoint_cache == nullptr) continue;
+      EXPECT_GE(range.begin_offset, index * extent_bytes_);
+      EXPECT_LE(range.end_offset, (index + 1) * extent_bytes_);
+    }
+  }
+}
+
 TEST_F(CheckpointsTest, TheCheckpointOfOneBlockOfAWhollyReadFileIsOnePageOfThatBlock) {
   MakeSlice(2, /*is_read_whole=*/true);
   ProveBlocks(slice_, {{slice_.blocks.back()}}, 1, cache_);

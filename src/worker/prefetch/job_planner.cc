@@ -96,7 +96,8 @@ void JobPlanner::ObserveHiddenAccesses(const ReleaseTracesPtr& traces,
   }
   last_access_time_ = GetMonotonicTime();
   const MutexLock lock(mutex_);
-  subtrees_->ObserveHiddenAccesses(directory, accesses, /*is_own=*/traces == nullptr);
+  if (!accesses.empty())
+    subtrees_->ObserveHiddenAccesses(directory, accesses, /*is_own=*/traces == nullptr);
   if (traces != nullptr) replay_.ObserveHiddenReads(*traces, accesses, steps);
   RecordHiddenSteps(steps);
 }

@@ -27,6 +27,7 @@ enum class PrefetchTarget {
 // One predictor's predictions for one job. The executor drops the batches of a destroyed stream.
 struct PrefetchStream {
   uint64_t GetAvailableBytes() const { return budget->GetAvailableBytes(limits); }
+  bool HasSpareBudget() const { return GetAvailableBytes() > limits.initial_bytes / 2; }
 
   PrefetchTarget target = PrefetchTarget::kWorker;
   // The executor spends it, and confirms what the job reads. Streams may share it.
@@ -104,6 +105,7 @@ struct PrefetchBatch {
   // was dropped.
   std::function<void(const Status&)> on_done;
   // Optional. Runs on any thread, a few milliseconds after the first read(2) of a preloaded file.
+  // It also runs without accesses when mapped pages have increased the budget.
   HiddenAccessCallback on_hidden_accesses;
   // The job's order is unknown, so that only a growing budget gets ahead of it.
   // `on_hidden_accesses` also gets listings.

@@ -111,12 +111,13 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
       if (site_.WasRead(pack.hash) || catalogs_.MayBePurged(pack.hash)) continue;
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
     }
-    const bool is_first_request = site_.RecordRequest(pack.hash);
-    if (is_hinted && hints_ranges) {
+    if (is_hinted && guess_stream == nullptr &&
+        (hints_ranges || site_.HasRangeRequest(pack.hash))) {
+      site_.RecordRangeRequest(pack.hash);
       hint_builder.AddBlock(block);
       continue;
     }
-    if (!is_first_request) continue;
+    if (!site_.RecordRequest(pack.hash)) continue;
     if (guess_stream != nullptr) ChargeGuess(guess_stream, pack);
     if (is_hinted) {
       hint_builder.AddBlock(pack);
@@ -185,9 +186,15 @@ uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint6
     keys.insert(keys.end(), {block.hash.GetPrefix(), block.pack.hash.GetPrefix()});
   }
   ConfirmCharges(keys);
+  prober_.RequestProbe();
   uint64_t missed_bytes = 0;
   for (const auto& [key, fetch_bytes] : BeginFetches(absent_blocks)) missed_bytes += fetch_bytes;
   return missed_bytes;
+}
+
+bool PrefetchExecutor::HasCharge(uint64_t key) const {
+  const MutexLock lock(mutex_);
+  return charges_.Contains(key);
 }
 
 void PrefetchExecutor::ConfirmCharges(std::span<const uint64_t> keys) {
@@ -405,8 +412,15 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
     cache_.StartDecoding(blocks_to_decode);
     if (loaded_blocks.size() < slice->blocks.size()) DropBatches(batch->stream);
     if (slice->ranges.empty()) return end_slice();
+    // A probe opens its files, and an open of an untraced file counts as the job's read.
+    auto targets =
+        ListProbeTargets(batch->plan.is_untraced ? std::span<PageRange>() : slice->ranges);
+    const auto end_stores = [this, batch, end_slice, targets = std::move(targets)] {
+      prober_.AddTargets(batch->stream.lock(), batch->plan, targets);
+      end_slice();
+    };
     target->StorePages(request, std::move(slice->ranges), std::move(loaded_blocks),
-                       [this, end_slice] { PostEvent(end_slice); });
+                       [this, end_stores] { PostEvent(end_stores); });
   };
   loads->SetContinuation([this, store_slice] { PostEvent(store_slice); });
 }

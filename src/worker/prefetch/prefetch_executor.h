@@ -10,6 +10,7 @@
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
 #include "worker/content/catalog_store.h"
+#include "worker/prefetch/mapping_prober.h"
 #include "worker/prefetch/site_model.h"
 #include "worker/prefetch/slice_builder.h"
 
@@ -24,8 +25,9 @@ uint64_t GetFetchCostBytes(const BlockRef& block);
 // ended. The slices in progress form the memory window.
 //
 // Only a read of a block confirms its fetch, and the kernel sends no request for a stored page. It
-// reports the read of a watched file, which proves the block of a small one. Where that is not
-// enough, some pages of a slice, its checkpoints, are fetched but not stored.
+// reports the read of a watched file, which proves the block of a small one, and a probe finds the
+// pages that a job has mapped. Where that is not enough, some pages of a slice, its checkpoints,
+// are fetched but not stored.
 //
 // A failed fetch drops the other batches of its stream, so that prefetching adds no load to an
 // outage. Thread-safe; no method blocks.
@@ -99,6 +101,7 @@ class PrefetchExecutor {
   // Records that a read of the block or pack with the hash prefix `key` confirms `charge`, which is
   // already spent.
   void AddCharge(Charge charge, uint64_t key);
+  bool HasCharge(uint64_t key) const;
   void ConfirmCharges(std::span<const uint64_t> keys);
   // Spends the cost of fetching `block`, and adds that charge.
   void ChargeGuess(const PrefetchStreamPtr& stream, const BlockRef& block);
@@ -113,8 +116,8 @@ class PrefetchExecutor {
   absl::flat_hash_map<uint64_t, uint64_t> BeginFetches(std::span<const BlockRef> blocks);
   uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
   // Moves the absent `blocks` across the WAN, in order; unless `hints_ranges`, their whole packs,
-  // once each. A Zenith proxy gets hints. From any other source a pack is fetched if `guess_stream`
-  // pays for it, and a catalog always.
+  // once each. A pack that was hinted in ranges is continued in ranges. A Zenith proxy gets hints.
+  // From any other source a pack is fetched if `guess_stream` pays for it, and a catalog always.
   void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream,
                     bool hints_ranges = false);
   // Runs `event`, and then StartSlices, on the executor's thread.
@@ -141,6 +144,11 @@ class PrefetchExecutor {
   const uint64_t max_lookahead_bytes_;
   SiteModel site_{fetcher_};
   const PrefetchStreamPtr pack_stream_ = MakeStream({});  // Fetches what cannot be hinted.
+  MappingProber prober_{fetcher_,
+                        {std::bind_front(&PrefetchExecutor::GetPreloadTarget, this),
+                         std::bind_front(&PrefetchExecutor::HasCharge, this),
+                         std::bind_front(&PrefetchExecutor::ConfirmCharges, this),
+                         std::bind_front(&PrefetchExecutor::PostEvent, this)}};
   InstanceCounter prefetched_bytes_{
       "zenith_client_prefetched_bytes_total",
       "Bytes that this worker requested before any read needed them."};

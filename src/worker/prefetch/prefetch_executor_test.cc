@@ -102,6 +102,21 @@ TEST_F(PrefetchExecutorTest, HintsFetchNoBlock) {
   EXPECT_EQ(CountLocalBlocks("large"), 0);
 }
 
+TEST_F(PrefetchExecutorTest, AHintOfRangesDoesNotSuppressHintsOfOtherBlocksOfItsPack) {
+  const std::vector<BlockRef> blocks = GetBlocks("small");
+  ASSERT_EQ(blocks[0].pack, blocks[2].pack);
+  const auto count_hints = [&] {
+    return std::ranges::count(proxy_.GetHints(), blocks[0].pack.hash, &PrefetchHint::hash);
+  };
+  ASSERT_OK(StartBatch(MakeStream({.target = PrefetchTarget::kSite, .hints_ranges = true}),
+                       {MakeRange("small", 0, 1)})
+                .get());
+  ASSERT_OK(
+      StartBatch(MakeStream({PrefetchTarget::kSite}), {MakeRange("small", 2 * kBlockBytes, 1)})
+          .get());
+  EXPECT_TRUE(WaitUntil([&] { return count_hints() == 2; }));
+}
+
 TEST_F(PrefetchExecutorTest, BatchMayBeLargerThanTheWindow) {
   ASSERT_OK(StartBatch(MakeStream({}), {MakeRange("large")}).get());
   EXPECT_GE(fetcher_->GetStatistics().fetched_bytes, 64 * kMiB);

@@ -61,6 +61,26 @@ struct WatchRequest {
   Callback on_accesses;
 };
 
+// Whether a process other than the preload process has mapped a cached page.
+enum class PageState : char { kUnknown, kUnmapped, kMapped };
+
+// Asks which stored pages other processes have mapped.
+struct MappingProbe {
+  struct File {
+    PrefetchDirectoryPtr directory;
+    std::string name;
+    uint64_t key = 0;  // Of PreloadFile::node_key.
+  };
+  struct Range {
+    std::shared_ptr<const File> file;
+    uint64_t first_page_index = 0;
+    uint64_t page_count = 0;
+  };
+
+  MountedTree tree;
+  std::vector<Range> ranges;  // Those of one file are adjacent.
+};
+
 // Best effort. Thread-safe; no method blocks. `on_done` runs once, on any thread.
 class PreloadTarget {
  public:
@@ -83,6 +103,11 @@ class PreloadTarget {
   // Stores `ranges` in the page cache, except where `blocks` lacks a block or the kernel the inode.
   virtual void StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
                           BlockBytesMap blocks, std::function<void()> on_done) = 0;
+
+  // `on_done` gets the state of each page of `probe`, or after a failure none. Concurrent probes
+  // would find each other's mappings, so wait for `on_done` before the next call.
+  virtual void ProbeMappings(const MappingProbe& probe,
+                             std::function<void(std::vector<PageState>)> on_done) = 0;
 };
 
 }  // namespace zenith

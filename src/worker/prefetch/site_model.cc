@@ -14,6 +14,17 @@ bool SiteModel::RecordRequest(const Hash& pack) {
   return requested_packs_.Insert(pack);
 }
 
+void SiteModel::RecordRangeRequest(const Hash& pack) {
+  const MutexLock lock(mutex_);
+  requested_packs_.Insert(pack);
+  partly_requested_packs_.Insert(pack);
+}
+
+bool SiteModel::HasRangeRequest(const Hash& pack) const {
+  const MutexLock lock(mutex_);
+  return partly_requested_packs_.Contains(pack);
+}
+
 SiteModel::PackUse SiteModel::RecordRead(const Hash& pack) {
   const bool is_cold = IsCold();
   const MutexLock lock(mutex_);
@@ -37,6 +48,7 @@ bool SiteModel::IsCold() const {
 void SiteModel::Reset() {
   const MutexLock lock(mutex_);
   requested_packs_.Clear();
+  partly_requested_packs_.Clear();
   read_packs_.Clear();
 }
 

@@ -14,6 +14,9 @@ class SiteModel {
 
   // Returns false if `pack` was already requested.
   bool RecordRequest(const Hash& pack);
+  // Like RecordRequest, for a request that names only some ranges of `pack`.
+  void RecordRangeRequest(const Hash& pack);
+  bool HasRangeRequest(const Hash& pack) const;
   enum class PackUse { kRepeated, kFirstAfterRequest, kFirstUnpredicted };
   PackUse RecordRead(const Hash& pack);
   bool WasRead(const Hash& pack) const;
@@ -30,6 +33,7 @@ class SiteModel {
   const Fetcher& fetcher_;
   mutable Mutex mutex_;
   RecentSet<Hash> requested_packs_ ABSL_GUARDED_BY(mutex_){16384};
+  RecentSet<Hash> partly_requested_packs_ ABSL_GUARDED_BY(mutex_){16384};
   RecentSet<Hash> read_packs_ ABSL_GUARDED_BY(mutex_){16384};
   MonotonicTime last_avoided_miss_time_ ABSL_GUARDED_BY(mutex_);
 };

@@ -68,5 +68,8 @@ inline constexpr uint64_t kMaxGroupBytes = 4096 * kKiB;
 // The packs that cross the WAN ahead of a job: its bandwidth-delay product is 125 MB at 10 Gbit/s
 // and 100 ms.
 inline constexpr uint64_t kDistantWindowBytes = 256 * kMiB;
+// A page fault also waits for the kernel's read-ahead of this much on either side, which a trace
+// may lack. So the ranges that cross the WAN include it. See journal/partial-packs.md.
+inline constexpr uint64_t kPageFaultMarginBytes = 64 * kKiB;
 
 }  // namespace zenith

@@ -119,7 +119,7 @@ std::vector<AccessWatcher::Notification> AccessWatcher::MatchEvents(std::string_
     const bool is_read = (event.mask & IN_ACCESS) != 0;
     const size_t key = ComputeItemKey(event.wd, name);
     Item* item = is_read || !name.empty() ? items_.Find(key) : nullptr;
-    if (item == nullptr) continue;
+    if (item == nullptr || (!is_read && !item->directory->includes_opens)) continue;
     if (notifications.empty() || notifications.back().directory != item->directory)
       notifications.push_back({item->directory});
     Notification& notification = notifications.back();

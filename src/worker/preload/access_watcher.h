@@ -25,6 +25,7 @@ class AccessWatcher {
     PrefetchDirectoryPtr directory;
     MountedTree tree;
     std::shared_ptr<const WatchRequest::Callback> on_accesses;  // Runs on this object's thread.
+    bool includes_opens = false;  // Another watch of the directory may have requested them.
   };
 
   explicit AccessWatcher(const InodeTable& table);

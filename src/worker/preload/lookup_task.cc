@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include "worker/inode/tree_view.h"
+#include "worker/preload/probed_file.h"
 
 namespace zenith {
 namespace {
@@ -21,7 +22,9 @@ enum RecordType : uint64_t {
   kReadLink,
   kReadAhead,
   kSequentialRead,
-  kWatch
+  kWatch,
+  kProbedFile,
+  kProbedPages
 };
 
 // The most that one POSIX_FADV_WILLNEED reads with the kernel's default settings.
@@ -121,6 +124,12 @@ void LookupTaskEncoder::AddSequentialRead(std::string_view name) {
   AddRecord(kSequentialRead, name, 0, 0);
 }
 
+void LookupTaskEncoder::AddProbedFile(std::string_view name) { AddRecord(kProbedFile, name, 0, 0); }
+
+void LookupTaskEncoder::AddProbedPages(uint64_t first_page_index, uint64_t page_count) {
+  AddRecord(kProbedPages, "", first_page_index, page_count);
+}
+
 void LookupTaskEncoder::AddRecord(uint64_t type, std::string_view name, uint64_t offset,
                                   uint64_t length) {
   // Absent names come from untrusted traces.
@@ -132,7 +141,12 @@ void LookupTaskEncoder::AddRecord(uint64_t type, std::string_view name, uint64_t
   ++record_count_;
 }
 
+std::span<PageState> GetPageStates(PreloadSlot& slot) {
+  return {reinterpret_cast<PageState*>(slot.data.data() + slot.size), slot.data.size() - slot.size};
+}
+
 void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify,
+                   const FileDescriptor& page_map,
                    const std::atomic<uint64_t>& listed_inode_count) {
   ByteReader reader(slot.GetBytes());
   size_t watch_count = 0;
@@ -141,6 +155,8 @@ void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDes
   bool has_listed_inodes = false;  // A listing from the kernel's cache creates none.
   FileDescriptor last_file;
   uint64_t last_offset = 0;
+  std::optional<ProbedFile> probed_file;
+  std::span<PageState> page_states = GetPageStates(slot);
   while (tree.is_valid() && reader.remaining_size() > 0) {
     const uint64_t type = reader.ReadVarint();
     const uint64_t offset = reader.ReadVarint();
@@ -157,6 +173,11 @@ void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDes
       if (type == kLookup || !has_listed_inodes) LookUpName(directory, name);
     } else if (char first_byte = 0; type == kReadLink) {
       std::ignore = readlinkat(directory.get(), name, &first_byte, 1);
+    } else if (type == kProbedFile) {
+      probed_file.emplace(OpenBeneath(directory, name, O_RDONLY | kProbeOpenFlag));
+    } else if (type == kProbedPages) {
+      if (probed_file) probed_file->ReadPageStates(page_map, offset, page_states.first(length));
+      page_states = page_states.subspan(length);
     } else if (type == kSequentialRead) {
       ReadSequentially(OpenBeneath(directory, name, O_RDONLY));
     } else {

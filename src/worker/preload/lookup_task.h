@@ -6,6 +6,7 @@
 
 #include "base/byte_stream.h"
 #include "base/file_descriptor.h"
+#include "worker/prefetch/preload_target.h"
 #include "worker/preload/preload_slot.h"
 #include "worker/revision/revision.h"
 
@@ -29,6 +30,10 @@ class LookupTaskEncoder {
   void AddReadAhead(std::string_view name, uint64_t offset, uint64_t length);
   // Reads a file anew, until its end or an error.
   void AddSequentialRead(std::string_view name);
+  // Opens a file for AddProbedPages.
+  void AddProbedFile(std::string_view name);
+  // Sets the next `page_count` elements of GetPageStates, unless that fails.
+  void AddProbedPages(uint64_t first_page_index, uint64_t page_count);
 
   size_t record_count() const { return record_count_; }
   std::string TakeBytes() { return writer_.TakeBytes(); }
@@ -40,9 +45,13 @@ class LookupTaskEncoder {
   size_t record_count_ = 0;
 };
 
+// Returns the space for the result of the task in `slot`, which follows the task.
+std::span<PageState> GetPageStates(PreloadSlot& slot);
+
 // Runs an encoded task beneath the root `mount`. Errors are ignored: the job then makes the request
-// itself. See PreloadProcess::CountListedInodes for `listed_inode_count`.
+// itself. See PreloadProcess::CountListedInodes for `listed_inode_count`, and ProbedFile for
+// `page_map`.
 void RunLookupTask(PreloadSlot& slot, const FileDescriptor& mount, const FileDescriptor& inotify,
-                   const std::atomic<uint64_t>& listed_inode_count);
+                   const FileDescriptor& page_map, const std::atomic<uint64_t>& listed_inode_count);
 
 }  // namespace zenith

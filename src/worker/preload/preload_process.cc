@@ -19,6 +19,7 @@
 #include "worker/content/memory_budget.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/store_task.h"
+#include "worker/privilege/credentials.h"
 
 namespace zenith {
 namespace {
@@ -46,7 +47,7 @@ uint64_t GetBufferPoolBytes() {
                    GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
 }
 
-void CloseOtherDescriptors(std::array<int, 3> kept_descriptors) {
+void CloseOtherDescriptors(std::array<int, 4> kept_descriptors) {
   std::ranges::sort(kept_descriptors);
   int first = 0;
   for (const int kept : kept_descriptors) {
@@ -89,6 +90,10 @@ StatusOr<std::unique_ptr<PreloadProcess>> PreloadProcess::Start(
   if (process_id == 0) {
     // With the daemon's PR_SET_IO_FLUSHER, reclaim could not free the inodes that lookups create.
     prctl(PR_SET_IO_FLUSHER, 0L, 0L, 0L, 0L);
+    // Only root can open this file of a process that has changed its user. If the opener has
+    // CAP_SYS_ADMIN, the descriptor shows physical addresses to any later reader.
+    if (DropAdminCapability().ok())
+      process->page_map_.Reset(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
     if (drop_privileges && !drop_privileges().ok()) _exit(1);
     process->RunChild(device_descriptor, child_sockets[0].get(), child_sockets[1].get());
   }
@@ -114,7 +119,7 @@ void PreloadProcess::RunChild(int device_descriptor, int lookup_socket, int stor
   // again.
   mallopt(M_MMAP_THRESHOLD, kBytesPerThread);
   mallopt(M_TRIM_THRESHOLD, kBytesPerThread);
-  CloseOtherDescriptors({device_descriptor, lookup_socket, store_socket});
+  CloseOtherDescriptors({device_descriptor, lookup_socket, store_socket, page_map_.get()});
   const auto run_stores = [=, this] {
     prctl(PR_SET_NAME, "zenith-store");
     RunTasks(PreloadTaskKind::kStore, store_socket, device_descriptor);
@@ -149,7 +154,7 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
     ++slot.handover_count;
     kind == PreloadTaskKind::kStore
         ? RunStoreTask(slot, buffer_pool_->GetReadOnlyBytes(), device_descriptor, cache)
-        : RunLookupTask(slot, descriptors[0], descriptors[1],
+        : RunLookupTask(slot, descriptors[0], descriptors[1], page_map_,
                         memory_->listed_inode_counts[lookup_index]);
     ++slot.handover_count;
     SendWithDescriptor(socket, {&part, 1}, -1);

@@ -64,6 +64,7 @@ class PreloadProcess {
 
   SharedMemory* memory_ = nullptr;
   std::array<FileDescriptor, kPreloadTaskKinds.size()> sockets_;
+  FileDescriptor page_map_;  // Only in the child.
   pid_t process_id_ = 0;
   std::shared_ptr<BufferPool> buffer_pool_;
   Mutex mutex_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/inotify.h>
 
+#include "base/metrics.h"
 #include "worker/inode/tree_view.h"
 #include "worker/preload/store_task.h"
 
@@ -66,6 +67,7 @@ std::shared_ptr<void> MakeCompletion(std::function<void()> on_done) {
 
 void Preloader::Start(PreloadOptions options, InodeTable& table) {
   options_ = std::move(options);
+  table_ = &table;
   watcher_.emplace(table);
   scheduler_.emplace(*options_.process, options_.open_mount);
   storer_.emplace(table, *scheduler_);
@@ -92,10 +94,10 @@ void Preloader::SubmitLookups(LookupTaskEncoder task, std::shared_ptr<const Look
   };
   auto add_watches = [this, lookups, used_slot, watches = std::move(watches)] {
     for (size_t index = 0; *used_slot != nullptr && index < watches.size(); ++index) {
-      watcher_->AddItems(
-          lookups->inotify, (*used_slot)->watch_ids.at(index),
-          {watches[index].front().step->directory, lookups->request.tree, lookups->on_accesses},
-          watches[index]);
+      watcher_->AddItems(lookups->inotify, (*used_slot)->watch_ids.at(index),
+                         {watches[index].front().step->directory, lookups->request.tree,
+                          lookups->on_accesses, lookups->includes_opens},
+                         watches[index]);
     }
   };
   scheduler_->Submit(PreloadTaskKind::kLookup, {.encode = std::move(encode),
@@ -107,9 +109,10 @@ void Preloader::SubmitLookups(LookupTaskEncoder task, std::shared_ptr<const Look
 void Preloader::LookUpSteps(const PreloadRequest& request, std::span<const PrefetchStep> steps,
                             WatchRequest watches, std::function<void()> on_done) {
   const AccessWatcher::Instance inotify = watches.items.empty() ? nullptr : watcher_->GetInstance();
-  const auto lookups = std::make_shared<const Lookups>(Lookups{
-      request, MakeCompletion(std::move(on_done)), std::move(watches.items),
-      std::make_shared<const WatchRequest::Callback>(std::move(watches.on_accesses)), inotify});
+  const auto lookups = std::make_shared<const Lookups>(
+      Lookups{request, MakeCompletion(std::move(on_done)), std::move(watches.items),
+              std::make_shared<const WatchRequest::Callback>(std::move(watches.on_accesses)),
+              inotify, watches.includes_opens});
   // Without `stores_partial_pages`, the preload process itself opens nearly every file.
   const uint32_t event_mask =
       IN_ACCESS | (watches.includes_opens && options_.stores_partial_pages ? IN_OPEN : 0);
@@ -164,6 +167,39 @@ void Preloader::StorePages(const PreloadRequest& request, std::vector<PageRange>
   }
   SubmitLookups(std::move(reads), lookups);
   storer_->StorePieces(std::move(stored_pieces), std::move(blocks), lookups->completion, is_urgent);
+}
+
+void Preloader::ProbeMappings(const MappingProbe& probe,
+                              std::function<void(std::vector<PageState>)> on_done) {
+  static Counter& probed_bytes = GetCounter(
+      "zenith_mount_probed_bytes_total", "Preloaded content that was checked for jobs' mappings.");
+  LookupTaskEncoder task(probe.tree);
+  const MappingProbe::File* last_file = nullptr;
+  uint64_t total_page_count = 0;
+  for (const auto& [file, first_page_index, page_count] : probe.ranges) {
+    if (last_file == nullptr || last_file->directory->path != file->directory->path)
+      task.AddDirectory(file->directory->path, 0);
+    if (last_file == nullptr || last_file->key != file->key) task.AddProbedFile(file->name);
+    last_file = file.get();
+    task.AddProbedPages(first_page_index, page_count);
+    total_page_count += page_count;
+  }
+  probed_bytes.Increment(static_cast<double>(total_page_count * getpagesize()));
+  const auto result = std::make_shared<std::span<PageState>>();
+  auto encode = [bytes = task.TakeBytes(), total_page_count, result](PreloadSlot& slot) {
+    if (!slot.AppendBytes(bytes) || total_page_count > GetPageStates(slot).size()) return false;
+    *result = GetPageStates(slot).first(total_page_count);
+    std::ranges::fill(*result, PageState::kUnknown);
+    return true;
+  };
+  auto pass_result = [this, tree = probe.tree, result, on_done = std::move(on_done)] {
+    // After a switch, a name in the live tree may stand for another file.
+    if (tree.is_live && tree.revision != table_->GetLiveRevision()) return on_done({});
+    on_done({result->begin(), result->end()});
+  };
+  scheduler_->Submit(
+      PreloadTaskKind::kLookup,
+      {.encode = std::move(encode), .on_done = std::move(pass_result), .is_urgent = true});
 }
 
 }  // namespace zenith

@@ -8,6 +8,7 @@
 #include "worker/preload/kernel_support.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/page_storer.h"
+#include "worker/preload/probed_file.h"
 
 namespace zenith {
 
@@ -29,6 +30,12 @@ class Preloader final : public PreloadTarget {
   bool IsOwnRequest(const Request& request) const {
     return options_.process != nullptr && options_.process->HasThread(request.header().pid);
   }
+  // True for the READ of a probed page that is not cached. It must fail, so that it fetches
+  // nothing.
+  bool IsProbeRead(const Request& request) const {
+    return IsOwnRequest(request) &&
+           (request.GetArgument<fuse_read_in>().flags & kProbeOpenFlag) != 0;
+  }
   // Call before a reply to READDIRPLUS that creates `inode_count` inodes.
   void ObserveListedInodes(const Request& request, uint64_t inode_count) const {
     if (options_.process) options_.process->CountListedInodes(request.header().pid, inode_count);
@@ -49,6 +56,8 @@ class Preloader final : public PreloadTarget {
   }
   void StorePages(const PreloadRequest& request, std::vector<PageRange> ranges,
                   BlockBytesMap blocks, std::function<void()> on_done) override;
+  void ProbeMappings(const MappingProbe& probe,
+                     std::function<void(std::vector<PageState>)> on_done) override;
 
  private:
   // What the lookup tasks of one call share.
@@ -58,6 +67,7 @@ class Preloader final : public PreloadTarget {
     std::vector<WatchRequest::Item> watch_items;
     std::shared_ptr<const WatchRequest::Callback> on_accesses;
     AccessWatcher::Instance inotify;
+    bool includes_opens = false;
   };
   using WatchItems = std::span<const WatchRequest::Item>;
 
@@ -66,6 +76,7 @@ class Preloader final : public PreloadTarget {
                      std::vector<WatchItems> watches = {});
 
   PreloadOptions options_;
+  const InodeTable* table_ = nullptr;
   std::optional<AccessWatcher> watcher_;
   std::optional<PageStorer> storer_;
   std::optional<TaskScheduler> scheduler_;  // Last, because its thread uses the other members.

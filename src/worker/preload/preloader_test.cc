@@ -170,7 +170,7 @@ class PreloaderTest : public testing::Test {
   const std::shared_ptr<CatalogCache> catalog_cache_ = std::make_shared<CatalogCache>(kMiB);
   const std::unique_ptr<DiskCache> disk_ =
       DiskCache::Open({.directory = cache_directory_.path()}).value();
-  BlockCache block_cache_{[] { return kMiB; }};
+  BlockCache block_cache_{[] { return 256 * kPageBytes; }};
   std::unique_ptr<Fetcher> fetcher_;
   std::optional<CacheWriter> writer_;
   std::optional<BlockStore> blocks_;
@@ -207,6 +207,34 @@ TEST_P(PreloadedContentTest, EqualsTheSourceAndEndsInZeros) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, PreloadedContentTest, testing::Bool());
+
+TEST_F(PreloaderTest, AProbeFindsMappedPagesAndLoadsNone) {
+  using enum PageState;
+  if (madvise(nullptr, 0, MADV_POPULATE_READ) != 0) GTEST_SKIP() << "needs Linux 5.14";
+  Mount({{"file", GenerateRandomBytes(128 * kPageBytes)}});
+  ASSERT_OK(RunBatch({MakeRange("file", 0, 96 * kPageBytes, 32 * kPageBytes)}));
+  const MappedFile mapping(OpenPath("file"), 128 * kPageBytes);
+  EXPECT_EQ(mapping.GetBytes().substr(48 * kPageBytes, 1),
+            files_.at("file").substr(48 * kPageBytes, 1));
+  const auto file =
+      std::make_shared<const MappingProbe::File>(MappingProbe::File{GetDirectory("file"), "file"});
+  const auto absent_file = std::make_shared<const MappingProbe::File>(
+      MappingProbe::File{file->directory, "absent", /*key=*/1});
+  const auto probe_pages = [&](const MountedTree& tree) {
+    const auto result = std::make_shared<std::promise<std::vector<PageState>>>();
+    client_.GetPreloadTarget()->ProbeMappings(
+        {tree, {{file, 0, 2}, {file, 100, 1}, {file, 48, 1}, {absent_file, 0, 1}}},
+        [result](std::vector<PageState> states) { result->set_value(std::move(states)); });
+    return result->get_future().get();
+  };
+  // The second probe must not find the mappings of the first.
+  for (int round = 0; round < 2; ++round)
+    EXPECT_THAT(probe_pages(tree_), ElementsAre(kUnmapped, kUnmapped, kUnknown, kMapped, kUnknown));
+  EXPECT_EQ(ListCachedPages("file").size(), 96);
+  EXPECT_TRUE(ReadPath("file") == files_.at("file"));
+  // The live tree is no longer, or not yet, that of this revision.
+  EXPECT_THAT(probe_pages({client_.Publish({{"file", "other"}}), /*is_live=*/true}), ElementsAre());
+}
 
 TEST_F(PreloaderTest, StoresThePlannedPagesAndTheRestOfTheirBlocks) {
   Mount({{"file", GenerateRandomBytes(100 * kPageBytes)}});

@@ -95,6 +95,8 @@ Identity GetMountOwner() {
 
 Identity FindDaemonIdentity() { return geteuid() == 0 ? FindSystemIdentity() : GetMountOwner(); }
 
+Status DropAdminCapability() { return SetCapabilities(GetCapabilities() & ~(1U << CAP_SYS_ADMIN)); }
+
 Status DropPrivileges(const PrivilegeOptions& options) {
   const bool is_root = GetMountOwner().user_id == 0;
   const uint32_t kept_capabilities =

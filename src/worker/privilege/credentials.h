@@ -30,4 +30,7 @@ struct PrivilegeOptions {
 // SSL_CERT_FILE names stays readable. The process must have one thread.
 Status DropPrivileges(const PrivilegeOptions& options);
 
+// Irreversibly drops CAP_SYS_ADMIN, and keeps what a later DropPrivileges needs.
+Status DropAdminCapability();
+
 }  // namespace zenith

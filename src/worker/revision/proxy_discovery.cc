@@ -56,7 +56,7 @@ std::optional<std::string> FindEnvironmentProxy(const FetcherOptions& options) {
   return std::nullopt;
 }
 
-// Returns "" if the newest revision has no table.
+// Returns "" if, and only if, the newest revision has no table.
 StatusOr<std::string> FetchTable(FetcherOptions options, const PublicKey& trusted_root) {
   options.timeout = std::min(options.timeout, kTableTimeout);
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options));
@@ -70,6 +70,7 @@ StatusOr<std::string> FetchTable(FetcherOptions options, const PublicKey& truste
   if (file == nullptr) return "";
   if (!file->is_file() || file->size > kMaxTableBytes)
     return InvalidArgumentError("it is not a file of at most {}", FormatByteSize(kMaxTableBytes));
+  if (file->size == 0) return InvalidArgumentError("it is empty");
   ZENITH_ASSIGN_OR_RETURN(const auto extents, reader.GetExtents(*file, 0, file->size));
   std::string table(file->size, '\0');
   for (const auto& [file_offset, extent] : extents) {

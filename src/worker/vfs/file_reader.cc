@@ -116,7 +116,8 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
         call.reader().GetExtents(*read.entry, read.offset, read.length).status());
   }
   if (!call.is_observed()) {
-    if (!is_preload && ShouldRefuseRead(context, request, read)) {
+    if (is_preload ? context.preloader().IsProbeRead(request)
+                   : ShouldRefuseRead(context, request, read)) {
       context.channel().SendError(request, EPERM);
       return OkStatus();
     }
@@ -126,6 +127,7 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
   }
   // `zenith prefetch` reads with O_DIRECT, and relies on the disk cache afterwards.
   if (read.is_direct) {
+    context.direct_read_bytes() += read.length;
     ZENITH_ASSIGN_OR_RETURN(const bool is_stored,
                             context.client().TryStoreBlocks(read, call.loads()));
     if (!is_stored) return call.DelayNextAttempt(vfs_tuning::kCacheWriteRetryDelay);

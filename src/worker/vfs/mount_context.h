@@ -75,6 +75,8 @@ class MountContext {
   Preloader& preloader() { return preloader_; }
   ReadAheadFilter& read_ahead_filter() { return read_ahead_filter_; }
   ListingPreloader& listing_preloader() { return listing_preloader_; }
+  // The total size of all attempts at reads with O_DIRECT.
+  std::atomic<uint64_t>& direct_read_bytes() { return direct_read_bytes_; }
 
  private:
   Client& client_;
@@ -88,6 +90,7 @@ class MountContext {
   ReadAheadFilter read_ahead_filter_{&preloader_};
   ListingPreloader listing_preloader_{&preloader_};
   NegativeCache negatives_{&table_, &channel_, GetKernelRelease()};
+  std::atomic<uint64_t> direct_read_bytes_ = 0;
 };
 
 // The result refers to the path of `node`.

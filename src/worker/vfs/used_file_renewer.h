@@ -27,11 +27,14 @@ class UsedFileRenewer {
                     std::atomic<pid_t>& holder_pid);
 
  private:
+  // True if `zenith prefetch` has read during this round. Copies would evict what it has stored.
+  bool IsCacheBeingWarmed() const;
   // Returns the bytes that the disk cache has copied.
   uint64_t RenewFile(const NodeKey& key, uint64_t max_bytes) const;
 
   MountContext& context_;
   std::atomic<uint64_t> round_start_bytes_ = 0;  // Of DiskCacheUsage::written_bytes.
+  uint64_t round_start_direct_bytes_ = 0;        // Of MountContext::direct_read_bytes.
   UseWatches watches_;
 };
 

@@ -35,15 +35,22 @@ bool IsFileReadWhole(const TraceModel& model, uint32_t unit) {
   return traces != 0;
 }
 
-void AddUntracedFiles(const TreeReader& reader, const ReadPattern& pattern, DirectorySteps& group) {
+void AddUntracedFiles(const TreeReader& reader, const ChunkOptions& options,
+                      DirectorySteps& group) {
+  if (options.dense_pattern == nullptr && !(options.is_sampled && options.has_content)) return;
   absl::flat_hash_set<std::string_view> traced_names;
   for (const PrefetchStep& step : group.steps) {
     if (step.kind == Kind::kRange) traced_names.insert(step.entry->name);
   }
-  if (group.directory->name_count > kMaxNamesPerTracedFile * traced_names.size()) return;
-  group.steps.push_back({Kind::kListing, group.directory});
+  const uint64_t file_count = traced_names.size() * (options.is_sampled ? kSmallFilesPerSample : 1);
+  if (group.directory->name_count > kMaxNamesPerTracedFile * file_count) return;
+  if (options.dense_pattern != nullptr) group.steps.push_back({Kind::kListing, group.directory});
   const auto add_file = [&](const Entry& entry) {
-    if (!pattern.IsReadWhole(entry) || traced_names.contains(entry.name)) return true;
+    const bool is_expected =
+        options.dense_pattern != nullptr
+            ? options.dense_pattern->IsReadWhole(entry)
+            : entry.is_file() && entry.size > 0 && entry.size < kMinUnsampledFileBytes;
+    if (!is_expected || traced_names.contains(entry.name)) return true;
     if (EntryPtr file = reader.LookUp(*group.entry, entry.name).value_or(nullptr))
       group.steps.push_back(MakeWholeFileStep(group.directory, std::move(file)));
     return true;
@@ -74,7 +81,10 @@ DirectorySteps MakeSteps(const ChunkOptions& options, ResolvedDirectory resolved
     if (kind == StepKind::kListing) {
       group.steps.push_back({Kind::kListing, group.directory});
     } else if (kind == StepKind::kRead && options.has_content) {
-      group.steps.push_back({Kind::kRange, group.directory, std::move(entry), offset, length,
+      const uint64_t begin = offset - std::min(offset, options.margin_bytes);
+      const uint64_t end =
+          std::max(offset + length, std::min(offset + length + options.margin_bytes, entry->size));
+      group.steps.push_back({Kind::kRange, group.directory, std::move(entry), begin, end - begin,
                              IsFileReadWhole(model, unit), unit});
     } else {
       const std::string_view name =
@@ -99,8 +109,7 @@ std::vector<PrefetchStep> ResolveChunk(const TreeReader& reader, const ChunkOpti
     if (IsPending(resolved.status())) units.insert(units.end(), own_units.begin(), own_units.end());
     if (!resolved.ok() || resolved->units.empty()) continue;
     DirectorySteps group = MakeSteps(options, *std::move(resolved));
-    if (options.dense_pattern != nullptr && group.directory->name_count > 0)
-      AddUntracedFiles(reader, *options.dense_pattern, group);
+    if (group.directory->name_count > 0) AddUntracedFiles(reader, options, group);
     std::ranges::move(group.steps, std::back_inserter(steps));
   }
   return steps;

@@ -150,6 +150,7 @@ void JobReplay::ObserveUntracedStep(const ProfileStep& step) {
     const std::string& directory = release.traces->release;
     if (release.is_started || release.traces->is_profile || !step.path.starts_with(directory + "/"))
       continue;
+    if (release.traces->MayHaveOmitted(step)) continue;
     release.untraced_file_excess =
         std::min(release.untraced_file_excess + 1, kMaxUntracedFileExcess);
   }
@@ -281,8 +282,15 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
 void JobReplay::SubmitChunks(const Release& release, const PrefetchStreamPtr& stream,
                              std::vector<Chunk> chunks) const {
   const bool is_unordered = release.replay.IsUnordered() && pattern_->is_dense;
-  const ChunkOptions options{tree_.revision.root, release.traces, predicts_content_,
-                             is_unordered ? pattern_ : nullptr};
+  // The sample itself reaches nearly every pack, so hints need no other files.
+  const bool is_sampled =
+      release.replay.IsLeaderSampled() && stream->target != PrefetchTarget::kSite;
+  const ChunkOptions options{tree_.revision.root,
+                             release.traces,
+                             predicts_content_,
+                             is_unordered ? pattern_ : nullptr,
+                             stream->hints_ranges ? kPageFaultMarginBytes : 0,
+                             is_sampled};
   PrefetchBatch batch_template{.tree = tree_, .is_unordered = is_unordered};
   if (on_hidden_accesses_)
     batch_template.on_hidden_accesses =

@@ -45,6 +45,19 @@ std::optional<uint32_t> ReleaseTraces::FindPath(std::string_view path) const {
   return index ? index : FindPath(path, /*is_listing=*/true);
 }
 
+bool ReleaseTraces::MayHaveOmitted(const ProfileStep& read) const {
+  if (read.file_size >= kMinUnsampledFileBytes || !IsAtOrBelow(read.path, release)) return false;
+  const std::optional<uint32_t> directory =
+      model.paths().FindDirectory(SplitPath::FromPath(GetRelativePath(read.path, release)).prefix);
+  for (size_t trace = 0; directory && trace < model.trace_count(); ++trace) {
+    if (model.GetAttributes(trace).is_sampled &&
+        (model.directories()[*directory].traces >> trace & 1) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::pair<uint32_t, uint32_t> ReleaseTraces::FindUnits(const ProfileStep& step) const {
   const std::optional<uint32_t> index = FindPath(step.path, step.kind == StepKind::kListing);
   if (!index) return {};

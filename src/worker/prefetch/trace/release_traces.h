@@ -25,6 +25,9 @@ struct ReleaseTraces {
   // Returns the first index and the end index of the units that a job's `step` touches.
   std::pair<uint32_t, uint32_t> FindUnits(const ProfileStep& step) const;
 
+  // True if `read` is of a small file in a directory of a sampled trace.
+  bool MayHaveOmitted(const ProfileStep& read) const;
+
   const std::string release;  // What the model's paths are relative to.
   // A profile's paths may come from an earlier release.
   const bool is_profile;

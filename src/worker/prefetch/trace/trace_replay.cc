@@ -20,6 +20,9 @@ constexpr size_t kMaxInferredGap = 2;
 constexpr double kPackageEntryBytes = 8 * kMiB;
 // More would fill the executor's queue, which then refuses the chunks of the job.
 constexpr size_t kMaxDistantUnitsPerCall = 1 << 14;
+// Of the units of a sampled trace: 30,000 to 100,000 files. The mount would forget the watches of
+// more before the job reads them, and so lose their proof and their steps in the job's report.
+constexpr uint64_t kMaxSampledLookaheadBytes = 96 * kMiB;
 constexpr uint64_t kDistantRefillBytes = kDistantWindowBytes / 8;
 
 std::string_view GetDirectory(std::string_view path) { return path.substr(0, path.rfind('/') + 1); }
@@ -355,6 +358,7 @@ void TraceReplay::FillOrderedChunk() {
     return;
   }
   if (!is_unordered && slow_start_.new_bytes >= slow_start_.max_new_bytes) return;
+  if (IsLeaderSampled() && ordered_bytes_ > progress_bytes_ + kMaxSampledLookaheadBytes) return;
   const uint64_t earlier_bytes =
       slow_start_.is_last_chunk_new && !is_unordered ? slow_start_.new_bytes : ordered_bytes_;
   auto remaining_bytes = static_cast<int64_t>(

@@ -44,6 +44,8 @@ class TraceReplay {
   // True for a dense job that no trace describes. It probably uses what any similar trace does.
   bool IsNewDenseJob() const { return is_dense_ && ranking_.selection().agreeing_traces == 0; }
 
+  // See TraceAttributes::is_sampled.
+  bool IsLeaderSampled() const { return model_.GetAttributes(ranking_.leader()).is_sampled; }
   // True if a trace holds the job's files so far, nearly in its order.
   bool FollowsOneTrace() const;
 
