@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import subprocess
 import urllib.error
 import urllib.request
@@ -54,12 +55,20 @@ def hold_download(server, pack):
         yield relay, release.close
 
 
+def fail_held_download(relay, pack):
+    wait_for_release = relay.rewrite
+    relay.rewrite = lambda path, *reply: (
+        (404, wait_for_release(path, *reply)[1]) if pack.name in path else reply)
+
+
 def wait_for_request(relay, pack):
     wait_until(lambda: any(pack.name in path for path in relay.paths), "the download")
 
 
+@pytest.mark.parametrize("has_download_failure", [False, True])
 @pytest.mark.parametrize("is_expired", [False, True])
-def test_repair_command_that_overlaps_a_purge_stores_nothing(cluster, tmp_path, is_expired):
+def test_repair_command_that_overlaps_a_purge_stores_nothing(
+        cluster, tmp_path, is_expired, has_download_failure):
     origin = cluster.start_origin()
     source = write_tree(tmp_path / "release", RELEASE)
     cluster.publish(source, "app")
@@ -71,6 +80,8 @@ def test_repair_command_that_overlaps_a_purge_stores_nothing(cluster, tmp_path, 
     content = pack.read_bytes()
     try:
         with hold_download(mirror.restart(), pack) as (relay, release):
+            if has_download_failure:
+                fail_held_download(relay, pack)
             pack.unlink()
             command = [ZENITH_BINARY, "check", origin.directory, "--repair-from", relay.url]
             with subprocess.Popen(command) as check:
@@ -116,9 +127,7 @@ def test_check_that_overlaps_a_purge_reports_no_damage(cluster, uses_gc):
     cluster.publish(RELEASE, "app")
     [(pack, _)] = list_copies(origin.directory, SECRET)
     with hold_download(origin, pack) as (relay, release):
-        wait_for_release = relay.rewrite
-        relay.rewrite = lambda path, *reply: (
-            (404, wait_for_release(path, *reply)[1]) if pack.name in path else reply)
+        fail_held_download(relay, pack)
         with subprocess.Popen([ZENITH_BINARY, "check", relay.url]) as check:
             wait_for_request(relay, pack)
             if uses_gc:
@@ -128,6 +137,36 @@ def test_check_that_overlaps_a_purge_reports_no_damage(cluster, uses_gc):
                 purge(cluster, "app/etc/licence")
             release()
         assert check.returncode == 0
+
+
+def test_check_that_overlaps_a_collection_without_an_expiry_reports_no_damage(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    manifest = (origin.directory / "manifest").read_text()
+    index_hash = re.search(r"^revision-index (\w+)", manifest, re.MULTILINE)[1]
+    index = origin.directory / "objects" / index_hash[:2] / index_hash[2:]
+    with hold_download(origin, index) as (relay, release):
+        fail_held_download(relay, index)
+        with subprocess.Popen([ZENITH_BINARY, "check", relay.url]) as check:
+            wait_for_request(relay, index)
+            cluster.publish({"file": "later"}, "next")
+            cluster.run_publisher_command("gc", "--grace=0")
+            assert not index.exists()
+            release()
+        assert check.returncode == 0
+
+
+def test_purge_removes_the_staging_file_of_a_killed_repair_command(cluster, tmp_path):
+    origin, _, pack = publish_secret(cluster, tmp_path)
+    mirror = cluster.start_replica()
+    mirror.wait_for_revision(1)
+    mirror.stop()
+    (mirror.directory / pack.relative_to(origin.directory)).unlink()
+    subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", "inject=fsync,fdatasync:signal=KILL",
+                    ZENITH_BINARY, "check", mirror.directory, "--repair-from", origin.url])
+    assert list_copies(mirror.directory / "state", SECRET)
+    purge(cluster, "app/etc/licence", "--server", mirror.start().url, "--timeout=2m")
+    assert_no_copies([mirror], SECRET)
 
 
 def test_restore_over_the_directory_purges_again(running_cluster, tmp_path):

@@ -1,14 +1,16 @@
 #include "replica/check_target.h"
 
-#include "base/thread_pool.h"
-#include "catalog/purge_list.h"
-#include "catalog/revision_index.h"
+#include <absl/container/flat_hash_set.h>
+
+#include "base/mutex.h"
 #include "fetch/fetcher.h"
 #include "format/trust.h"
 #include "http/client.h"
 #include "http/protocol.h"
 #include "http/url.h"
 #include "replica/directory_owner.h"
+#include "replica/object_walker.h"
+#include "replica/purge_sweeper.h"
 #include "replica/repository.h"
 #include "replica/synchronizer.h"
 #include "replica/tuning.h"
@@ -17,45 +19,58 @@
 namespace zenith {
 namespace {
 
-// Stores objects from other nodes in a directory that a server may have open.
+// Stores objects from other nodes in a directory that a server may have open. Thread-safe.
 class DirectoryRepairer {
  public:
   static StatusOr<std::unique_ptr<DirectoryRepairer>> Create(const std::string& directory,
                                                              const std::vector<std::string>& urls) {
     ZENITH_RETURN_IF_ERROR(CheckDirectoryOwner(directory));
     auto repairer = std::make_unique<DirectoryRepairer>();
+    repairer->directory_ = directory;
     FileSystem& file_system = GetRealFileSystem();
-    const std::string staging_directory = directory + "/state/check-staging";
-    ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(staging_directory));
-    ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(directory + "/objects"));
+    ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(GetCheckStagingPath(directory)));
     ZENITH_ASSIGN_OR_RETURN(repairer->lock_, LockFile(directory + "/state/check.lock"));
-    ZENITH_ASSIGN_OR_RETURN(
-        repairer->objects_,
-        ObjectStore::Open(&file_system, directory + "/objects", staging_directory));
+    ZENITH_RETURN_IF_ERROR(RemoveCheckStagingFiles(file_system, directory));
     ZENITH_ASSIGN_OR_RETURN(repairer->fetcher_, Fetcher::Create({.replica_urls = urls}));
     return repairer;
   }
 
-  // Leaves nothing stored unless `check_no_purge` succeeds after the store, in which case a later
-  // purge sees the object.
   Status Repair(const ObjectRef& object, const std::function<Status()>& check_no_purge) {
+    constexpr int kMaxAttemptCount = 3;  // Each start of the server removes the staging files too.
     ZENITH_ASSIGN_OR_RETURN(const std::string bytes, fetcher_->GetObject(object));
-    ZENITH_RETURN_IF_ERROR(check_no_purge());
-    const uint64_t lost_object_count = objects_->GetLostObjectCount();
-    ZENITH_RETURN_IF_ERROR(objects_->Put(object.hash, bytes));
-    ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
-    Status status = check_no_purge();
-    // A catalog holds no content of files.
-    if (!absl::IsAborted(status) || IsMetadataObject(bytes)) return status;
-    ZENITH_RETURN_IF_ERROR(objects_->Remove(object.hash));
-    ZENITH_RETURN_IF_ERROR(objects_->Sync(lost_object_count));
-    return status;
+    for (int attempt = 1;; ++attempt) {
+      const std::string staging_path =
+          fmt::format("{}/{}", GetCheckStagingPath(directory_), next_file_number_++);
+      Status status = StoreObject(object.hash, bytes, staging_path, check_no_purge);
+      GetRealFileSystem().RemoveFile(staging_path).IgnoreError();
+      if (!absl::IsNotFound(status) || attempt == kMaxAttemptCount) return status;
+    }
   }
 
  private:
+  // The staging file is created before `check_no_purge`, and written after it. So the sweep of any
+  // later purge either removes that file or finds the object, whenever this process is killed.
+  Status StoreObject(const Hash& hash, std::string_view bytes, const std::string& staging_path,
+                     const std::function<Status()>& check_no_purge) const {
+    FileSystem& file_system = GetRealFileSystem();
+    const std::string path = fmt::format("{}/{}", directory_, GetObjectPath(hash));
+    ZENITH_ASSIGN_OR_RETURN(auto file, file_system.OpenFile(staging_path, OpenMode::kCreateNew));
+    ZENITH_RETURN_IF_ERROR(check_no_purge());
+    ZENITH_RETURN_IF_ERROR(file->WriteAt(0, bytes));
+    ZENITH_RETURN_IF_ERROR(file->Sync());
+    file.reset();
+    ZENITH_RETURN_IF_ERROR(file_system.CreateDirectories(GetParentPath(path)));
+    ZENITH_RETURN_IF_ERROR(file_system.RenameFile(staging_path, path));
+    for (const std::string& parent : {GetParentPath(path), directory_ + "/objects", directory_}) {
+      ZENITH_RETURN_IF_ERROR(file_system.SyncDirectory(parent));
+    }
+    return OkStatus();
+  }
+
+  std::string directory_;
   FileDescriptor lock_;
-  std::unique_ptr<ObjectStore> objects_;
   std::unique_ptr<Fetcher> fetcher_;
+  std::atomic<uint64_t> next_file_number_ = 0;
 };
 
 struct CheckTarget {
@@ -64,47 +79,87 @@ struct CheckTarget {
   std::function<Status(const ObjectRef&, const std::function<Status()>&)> repair;
 };
 
-// True if gc has expired revisions after `checked_revision`, and so may delete their objects.
-StatusOr<bool> HasLaterExpiry(const CheckTarget& target, const TreeReader& reader,
-                              uint64_t checked_revision) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string text, target.load_manifest());
-  ZENITH_ASSIGN_OR_RETURN(const Manifest current, DecodeManifest(text));
-  if (current.revision <= checked_revision) return false;
-  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, current.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(auto records, index.ListRevisions(current.revision - checked_revision));
-  std::erase_if(records, [&](const auto& record) { return record.revision <= checked_revision; });
-  return index.HasExpiry(records);
-}
+// Finds the objects of a checked manifest that a purge or gc may have deleted. Thread-safe.
+class ObsoleteObjectDetector {
+ public:
+  // The arguments must outlive this object.
+  ObsoleteObjectDetector(const CheckTarget& target, const CheckOptions& check,
+                         const std::string& checked_text)
+      : target_(target), check_(check), checked_text_(checked_text) {}
+
+  // Fails with kAborted unless the current manifest reaches `object`. Reads all catalogs once for
+  // each manifest other than the checked one.
+  Status CheckObjectIsReachable(const ObjectRef& object) {
+    const MutexLock lock(mutex_);
+    ZENITH_ASSIGN_OR_RETURN(const std::string text, target_.load_manifest());
+    if (text == checked_text_) return OkStatus();
+    if (text != walked_text_) {
+      ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
+      auto walker = std::make_unique<ObjectWalker>(check_.thread_count);
+      const auto visit = [&](const Reference& next) -> StatusOr<std::vector<Reference>> {
+        if (next.kind == ObjectKind::kPack) return std::vector<Reference>();
+        return ListReferences(next.kind, check_.load_object(next.object).value_or(""))
+            .value_or(std::vector<Reference>());
+      };
+      ZENITH_RETURN_IF_ERROR(walker->Walk(ListReferences(manifest), visit));
+      walker_ = std::move(walker);
+      walked_text_ = text;
+    }
+    if (walker_->HasVisited(object.hash)) return OkStatus();
+    return AbortedError("the current manifest does not reach object {}", object.hash);
+  }
+
+ private:
+  const CheckTarget& target_;
+  const CheckOptions& check_;
+  const std::string& checked_text_;
+  Mutex mutex_;
+  std::string walked_text_ ABSL_GUARDED_BY(mutex_);
+  std::unique_ptr<ObjectWalker> walker_ ABSL_GUARDED_BY(mutex_);
+};
 
 // Fails with kAborted if a purge or gc may have deleted objects that the manifest reaches.
 StatusOr<CheckResult> CheckCurrentManifest(const CheckTarget& target,
                                            const CheckTargetOptions& options, CheckOptions check) {
   ZENITH_ASSIGN_OR_RETURN(const std::string text, target.load_manifest());
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(text));
-  std::stop_source stop_source;
   const auto check_no_purge = [&]() -> Status {
     ZENITH_ASSIGN_OR_RETURN(const std::string current_text, target.load_manifest());
     ZENITH_ASSIGN_OR_RETURN(const Manifest current, DecodeManifest(current_text));
-    if (current.purge_revision == manifest.purge_revision) return OkStatus();
-    stop_source.request_stop();
+    if (current.purge_list == manifest.purge_list) return OkStatus();
     return AbortedError("revision {} is a purge", current.purge_revision);
   };
-  const TreeReader reader(check.load_object);
+  ObsoleteObjectDetector detector(target, check, text);
+  const auto repair_object = [&](const ObjectRef& object) -> Status {
+    ZENITH_RETURN_IF_ERROR(detector.CheckObjectIsReachable(object));
+    Status repair = target.repair(object, check_no_purge);
+    // The server may have repaired or deleted the object during the download.
+    if (repair.ok() || absl::IsAborted(repair)) return repair;
+    if (check.load_object(object).ok()) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(detector.CheckObjectIsReachable(object));
+    return repair;
+  };
+  std::stop_source stop_source;
+  std::atomic<uint64_t> failed_repair_count = 0;
   check.handle_error = [&](const ObjectRef& object, const Status& error) {
-    if (!absl::IsDataLoss(error) &&
-        HasLaterExpiry(target, reader, manifest.revision).value_or(false)) {
+    Status repair = stop_source.stop_requested() ? AbortedError("stopped") : repair_object(object);
+    if (absl::IsAborted(repair)) {
       stop_source.request_stop();
-      return AbortedError("gc has expired revisions");
+    } else {
+      failed_repair_count += repair.ok() ? 0 : 1;
+      options.report_error(object.hash, error, repair);
     }
-    Status repair = check_no_purge();
-    if (repair.ok()) repair = target.repair(object, check_no_purge);
-    if (!absl::IsAborted(repair)) options.report_error(object.hash, error, repair);
     return repair;
   };
   check.stop_token = stop_source.get_token();
   check.report_progress = options.report_progress;
   const StatusOr<CheckReport> result = CheckObjects(manifest, check);
-  if (stop_source.stop_requested()) return AbortedError("a purge or gc has interrupted the check");
+  // An object may also have been deleted just after its repair.
+  const bool has_lost_repair = result.ok() && result->corrupt_count > failed_repair_count;
+  if (stop_source.stop_requested() ||
+      (has_lost_repair && target.load_manifest().value_or(text) != text)) {
+    return AbortedError("a purge or gc has interrupted the check");
+  }
   ZENITH_ASSIGN_OR_RETURN(const CheckReport report, result);
   // After the objects, because a key list may have needed repair.
   ZENITH_ASSIGN_OR_RETURN(const std::string key_list_bytes, check.load_object(manifest.key_list));
@@ -115,11 +170,23 @@ StatusOr<CheckResult> CheckCurrentManifest(const CheckTarget& target,
   return CheckResult{manifest.revision, report};
 }
 
+// A repetition skips the packs that were intact, so that a check which outlasts each gc ends.
 StatusOr<CheckResult> CheckManifest(const CheckTarget& target, const CheckTargetOptions& options,
                                     const CheckOptions& check) {
   constexpr int kMaxAttemptCount = 20;
+  Mutex mutex;
+  absl::flat_hash_set<ObjectRef> intact_packs;
+  CheckOptions resumable_check = check;
+  resumable_check.check_pack = [&](const ObjectRef& pack) -> Status {
+    if (const MutexLock lock(mutex); intact_packs.contains(pack)) return OkStatus();
+    ZENITH_RETURN_IF_ERROR(check.check_pack ? check.check_pack(pack)
+                                            : check.load_object(pack).status());
+    const MutexLock lock(mutex);
+    intact_packs.insert(pack);
+    return OkStatus();
+  };
   for (int attempt = 1;; ++attempt) {
-    StatusOr<CheckResult> result = CheckCurrentManifest(target, options, check);
+    StatusOr<CheckResult> result = CheckCurrentManifest(target, options, resumable_check);
     if (!absl::IsAborted(result.status()) || attempt == kMaxAttemptCount) return result;
   }
 }

@@ -41,6 +41,7 @@ Status RemovePurgedPacks(Repository& repository, const Manifest& manifest, bool 
   if (manifest.purge_revision == 0) return OkStatus();
   ObjectStore& objects = repository.objects();
   const TreeReader reader = MakeReader(repository);
+  ZENITH_RETURN_IF_ERROR(RemoveCheckStagingFiles(repository.file_system(), repository.directory()));
   // A scrub of an earlier manifest marks no object after this. A marked object is no longer marked
   // only once it is present.
   ZENITH_RETURN_IF_ERROR(repository.leases().RunSweep([](const auto&) { return OkStatus(); }));
@@ -108,6 +109,21 @@ bool IsPurged(Repository& repository, const Hash& hash) {
   const auto head = repository.GetHead();
   return head != nullptr &&
          IsPackPurged(MakeReader(repository), head->manifest, hash).value_or(false);
+}
+
+std::string GetCheckStagingPath(const std::string& repository_directory) {
+  return repository_directory + "/state/check-staging";
+}
+
+Status RemoveCheckStagingFiles(FileSystem& file_system, const std::string& repository_directory) {
+  const std::string directory = GetCheckStagingPath(repository_directory);
+  const auto names = file_system.ListDirectory(directory);
+  if (!names.ok()) return absl::IsNotFound(names.status()) ? OkStatus() : names.status();
+  for (const std::string& name : *names) {
+    const Status status = file_system.RemoveFile(fmt::format("{}/{}", directory, name));
+    if (!absl::IsNotFound(status)) ZENITH_RETURN_IF_ERROR(status);
+  }
+  return names->empty() ? OkStatus() : file_system.SyncDirectory(directory);
 }
 
 void PurgeSweeper::Run(const std::stop_token& stop_token) {

@@ -12,6 +12,10 @@ namespace zenith {
 // Whether the purge list of the current manifest names `hash`. False if that list is unreadable.
 bool IsPurged(Repository& repository, const Hash& hash);
 
+// Where `zenith check` writes an object before it renames it. A sweep empties this directory first.
+std::string GetCheckStagingPath(const std::string& repository_directory);
+Status RemoveCheckStagingFiles(FileSystem& file_system, const std::string& repository_directory);
+
 // After a start, and when the purge list changes, deletes without a grace period:
 //   - the listed packs, despite leases: a commit checks again that its objects are present;
 //   - once per inventory, the packs that it omits and that have no lease.
