@@ -66,7 +66,15 @@ function(zenith_add_library name)
     string(MD5 name_hash ${name}_test)
     string(SUBSTRING ${name_hash} 0 8 name_hash)
     math(EXPR rapidcheck_seed 0x${name_hash})
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                         PROPERTIES TIMEOUT 600 ENVIRONMENT RC_PARAMS=seed=${rapidcheck_seed})
+    # The searches of the replication protocol are deterministic, so their timeout only detects a
+    # hang. A sanitizer makes them 15 times slower, and as the longest tests they start first.
+    set(timeout_seconds 600)
+    set(cost 0)
+    if(name STREQUAL replication AND ZENITH_SANITIZERS)
+      set(timeout_seconds 3600)
+      set(cost 1000)
+    endif()
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES
+                         TIMEOUT ${timeout_seconds} COST ${cost} ENVIRONMENT RC_PARAMS=seed=${rapidcheck_seed})
   endif()
 endfunction()

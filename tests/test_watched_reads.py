@@ -84,6 +84,7 @@ def pause_preloading(mount):
         os.kill(process_id, signal.SIGCONT)
 
 
+@pytest.mark.real_time
 def test_small_files_prove_their_use_without_requests(cluster):
     packages = generate_packages(110, 16 * KIB)
     contents = merge_packages(packages)
@@ -94,11 +95,14 @@ def test_small_files_prove_their_use_without_requests(cluster):
     # The job reads only what is preloaded, in whichever order that came, and so sends no request.
     while True:
         wait_for_idle_replay(mount)
-        preloaded_names = {name for name in unread_names
-                           if all(list_page_residency(mount.path / "app/v2" / name))}
+        preloaded_names = set()
+        # A search without reads could outlast the 15 s after which the mount ends an idle job.
+        for name in sorted(unread_names):
+            if all(list_page_residency(mount.path / "app/v2" / name)):
+                check_files(mount, files, [name])
+                preloaded_names.add(name)
         if not preloaded_names:
             break
-        check_files(mount, files, sorted(preloaded_names))
         unread_names -= preloaded_names
     # Checkpoints alone would be in over 300 files, and the replay would stop after half of them.
     assert len(unread_names) < 30
