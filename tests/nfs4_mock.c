@@ -1,5 +1,6 @@
 // A FUSE file system that answers for ACLs as an NFSv4 client does. Its file "tool" has mode 0755
-// and the ACL that the variable MOCK_ACL holds in hexadecimal.
+// and the ACL that the variable MOCK_ACL holds in hexadecimal. MOCK_NAME, if set, replaces the name
+// of its attribute.
 #define FUSE_USE_VERSION 31
 
 #include <errno.h>
@@ -21,7 +22,8 @@ static int ReadDirectory(const char* path, void* buffer, fuse_fill_dir_t add_ent
 }
 
 static int GetExtendedAttribute(const char* path, const char* name, char* buffer, size_t size) {
-  if (strcmp(name, "system.nfs4_acl") != 0 || strcmp(path, "/tool") != 0) return -ENOTSUP;
+  const char* acl_name = getenv("MOCK_NAME") ? getenv("MOCK_NAME") : "system.nfs4_acl";
+  if (strcmp(name, acl_name) != 0 || strcmp(path, "/tool") != 0) return -ENOTSUP;
   const char* digits = getenv("MOCK_ACL");
   const size_t value_size = strlen(digits) / 2;
   if (size > 0 && size < value_size) return -ERANGE;

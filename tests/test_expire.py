@@ -2,11 +2,15 @@
 
 import json
 import os
+import struct
 from pathlib import Path
 
 import pytest
 
+from harness import run_zenith
+from harness.run_time import add_run_time
 from harness.trees import write_tree
+from history.nodes import build_clock_library, make_clock_environment
 from test_publish_guards import RELEASE, get_refusal, list_names
 
 
@@ -173,7 +177,8 @@ def test_bad_arguments_change_nothing(cluster):
                            ("other/link", "is a symlink")):
         assert expected in get_refusal(cluster, "expire", path, "--keep-last=0")
     for options in ([], ["--keep-last="], ["--keep-last=-1"], ["--older-than=1d", "--sort-by=name"],
-                    ["--keep-last=1", "--match="], ["--keep-last=1", "--match=a/b"]):
+                    ["--older-than=30"], ["--keep-last=1", "--match="],
+                    ["--keep-last=1", "--match=a/b"]):
         cluster.run_publisher_command("expire", "sw/nightly", *options, expected_exit_code=2)
 
 
@@ -184,3 +189,107 @@ def test_restored_entry_keeps_its_age(cluster, path):
     assert run_expire(cluster, "--keep-last=2")["expired_paths"] == ["/sw/nightly/Thu"]
     cluster.run_publisher_command("rollback", str(revision), "--path", path)
     assert run_expire(cluster, "--keep-last=2")["expired_paths"] == ["/sw/nightly/Thu"]
+
+
+@pytest.mark.parametrize("options", [["--path=sw/nightly", "--overlay"], ["--path=sw/nightly"]])
+@pytest.mark.parametrize("suffix", ["", "/file"])
+def test_change_of_metadata_does_not_renew_an_entry(cluster, tmp_path, options, suffix):
+    source = write_tree(tmp_path / "source", {f"{name}.sif{suffix}": name for name in "123"})
+    for name in ("1.sif", "2.sif", "3.sif"):
+        cluster.publish(source / name, f"sw/nightly/{name}")
+    (source / f"1.sif{suffix}").chmod(0o444)
+    os.setxattr(source / f"2.sif{suffix}", "user.note", b"1")
+    cluster.run_publisher_command("publish", source, *options)
+    arguments = ["--match=*.sif", "--keep-last=1", "--dry-run"]
+    assert run_expire(cluster, *arguments)["expired_paths"] == [
+        "/sw/nightly/1.sif", "/sw/nightly/2.sif"]
+    write_tree(source, {f"2.sif{suffix}": "new"})
+    cluster.run_publisher_command("publish", source, "--path=sw/nightly")
+    assert run_expire(cluster, *arguments)["expired_paths"] == [
+        "/sw/nightly/1.sif", "/sw/nightly/3.sif"]
+
+
+@pytest.mark.parametrize("is_restored", [True, False], ids=["rollback", "identical publish"])
+def test_change_in_an_expired_revision_is_not_guessed(cluster, tmp_path, is_restored):
+    source = write_tree(tmp_path / "source", RELEASE)
+    for name in "123":
+        cluster.publish(source, f"sw/nightly/{name}", f"--tag=v{name}")
+    if is_restored:
+        cluster.run_publisher_command("rm", "sw/nightly/1")
+    cluster.run_publisher_command("tag", "production")
+    if is_restored:
+        cluster.run_publisher_command("rollback", "3", "--path=sw/nightly/1")
+    else:
+        cluster.publish(source, "sw/nightly/1")
+    cluster.publish(RELEASE, "other")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert "cannot tell whether" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+    publish_nightlies(cluster, "4")
+    run_expire(cluster, "--keep-last=1")
+    assert list_names(cluster, "sw/nightly") == ["4"]
+
+
+def test_numbers_that_a_recovery_has_skipped_hide_no_change(cluster):
+    cluster.publish(RELEASE, "other", "--tag=oldest")
+    publish_nightlies(cluster, "1")
+    add_run_time(cluster.origin, 15)
+    publish_nightlies(cluster, "23")
+    cluster.origin.stop()
+    run_zenith(*cluster.origin.arguments, "--next-revision=1000")
+    cluster.origin.start()
+    publish_nightlies(cluster, "4")
+    assert cluster.origin.get_revision() == 1000
+    assert json.loads(cluster.run_publisher_command("gc", "--json").stdout)["expired_revisions"]
+    run_expire(cluster, "--keep-last=2")
+    assert list_names(cluster, "sw/nightly") == ["3", "4"]
+
+
+@pytest.mark.parametrize("order", ["published", "mtime"])
+@pytest.mark.parametrize("machine, offset_days", [("client", 60), ("origin", 60), ("origin", -60)])
+def test_one_wrong_clock_expires_no_new_entry(cluster, tmp_path, order, machine, offset_days):
+    (tmp_path / "clock").write_bytes(struct.pack("q", offset_days * 86_400))
+    environment = make_clock_environment(build_clock_library(tmp_path), tmp_path / "clock")
+    if machine == "origin":
+        cluster.origin.environment = environment
+        cluster.origin.restart()
+    source = write_tree(tmp_path / "source", {"1.sif": "1"})
+    cluster.publish(source / "1.sif", "sw/nightly/1.sif")
+    result = cluster.run_publisher_command(
+        "expire", "sw/nightly", "--match=*.sif", "--older-than=30d", f"--sort-by={order}",
+        "--allow=empty-directory", "--json",
+        env=os.environ | (environment if machine == "client" else {}))
+    assert json.loads(result.stdout)["expired_paths"] == []
+
+
+def test_age_is_the_run_time_of_the_origin(cluster):
+    publish_nightlies(cluster, "1")
+    add_run_time(cluster.origin, 20)
+    publish_nightlies(cluster, "2")
+    assert run_expire(cluster, "--older-than=30d")["expired_paths"] == []
+    add_run_time(cluster.origin, 11)
+    assert run_expire(cluster, "--older-than=30d")["expired_paths"] == ["/sw/nightly/1"]
+
+
+def test_numbers_in_names_are_compared_by_value(cluster):
+    names = ["b-8", "b-9", "b-010", "b-011", "b-011.02", "b-11.3", "b-" + "1" * 30]
+    cluster.publish({f"{name}/file": "" for name in names}, "sw/nightly")
+    assert run_expire(cluster, "--keep-last=1", "--sort-by=name", "--dry-run")[
+        "expired_paths"] == [f"/sw/nightly/{name}" for name in names[:-1]]
+    publish_nightlies(cluster, ["c1", "c01"])
+    assert "numbers are equal" in get_refusal(
+        cluster, "expire", "sw/nightly", "--keep-last=1", "--sort-by=name")
+
+
+@pytest.mark.parametrize("target", ["nightly/b-$(BUILD:-1)", "nightly/$(KIND:-b)-$(BUILD:-1)/bin",
+                                    "$(VIEW:-nightly)/b$(BUILD:--1)"])
+def test_default_that_is_a_part_of_the_name_is_spared(cluster, target):
+    publish_nightlies(cluster, ["b-1", "b-2", "b-3"])
+    cluster.run_publisher_command("publish", f"--symlink=sw/selected={target}")
+    run_expire(cluster, "--keep-last=1", "--allow=broken-symlink")
+    assert list_names(cluster, "sw/nightly") == ["b-1", "b-3"]
+
+
+def test_variable_below_a_default_is_refused(cluster):
+    publish_nightlies(cluster)
+    cluster.run_publisher_command("publish", "--symlink=sw/selected=$(VIEW:-nightly)/$(DAY)")
+    assert '"/sw/selected"' in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")

@@ -11,14 +11,19 @@ ORDINARY_VALUES = {
     "PATH": "/opt/highs_tools/bin:/bin", "TOKENIZERS_PARALLELISM": "false", "GPG_KEY": "A035",
     "SOURCE": "ssh://git@host:22/a:b@c", "KEYBOARD": "us", "PYTHON_SHA256": "e3b0c442" * 8,
     "MAIN_CLASS": "org.example.Log4j2ConfigurationFactory", "JAVA_VERSION": "jdk-21.0.2+13",
-    "CAMPAIGN": "RunIISummer20UL18MiniAODv2", "BUILD_ID": "aB3dE5gH7jK9mN1pQr2St4Uv6W",
+    "CAMPAIGN": "RunIISummer20UL18MiniAODv2", "org.label-schema.vcs-ref": "0f3a" * 10,
     "TAG": "x86_64-el9-gcc13-opt", "HF_HOME": "/data/hf_cache", "REGION": "ASIA",
+    "CMSSW": "/cvmfs/cms.cern.ch/el8_amd64_gcc11/cms/cmssw/CMSSW_13_0_13/external/bin",
+    "NVIDIA_REQUIRE_CUDA": "cuda>=12.4 brand=tesla,driver>=470,driver<471 brand=nvidiartx",
+    "SPACK": "/spack/linux-rhel9-x86_64_v3/gcc-13.2.0/zlib-1.3-4bx7kq2mzv6wj5hnd3tfr7ycs2lpg5xa",
+    "JAVA_TOOL_OPTIONS": "-XX:+UseG1GC -XX:MaxRAMPercentage=75 -XX:+HeapDumpOnOutOfMemoryError",
     "MODEL": "/opt/sk-learn/npm_modules",
 }
 SUSPECT_PUBLIC_VALUES = {
     "SORT_KEY": "name", "AUTH": "none", "PAD_TOKEN": "[PAD]", "ALLOW_EMPTY_PASSWORD": "Yes",
     "BEARER_TOKEN_FILE": "/tmp/token", "TOKEN_ISSUER": "https://host", "ROOT_PASSWORD": "",
     "X509_USER_KEY": "/opt/CMS/userkey.pem", "CFLAGS": "-O2 -DMAX_TOKEN=4096",
+    "BUILD_ID": "aB3dE5gH7jK9mN1pQr2St4Uv6W",
     "JAVA_OPTS": "-Xmx8g -Djavax.net.ssl.trustStorePassword=changeit",
 }
 SECRET_VALUES = {
@@ -33,6 +38,8 @@ SECRET_VALUES = {
     "IDENTITY": "-----BEGIN PRIVATE KEY-----\nhunter2",
     **{f"SERVICE_{index}": prefix + "hunter2" * 6
        for index, prefix in enumerate(["hf_", "npm_", "sk-", "sk-proj-", "AIza", "eyJ", "ghu_"])},
+    "SALT": "9f86d081" * 4, "LICENCE": "wJ7lrXU1nFEMI/K7MDENG/bPxRfiCY+4Q9zT2vLkXw",
+    "HOOK": "https://host/services/T024/q8XzR4mKv7TbW2nLp9YcHd3F",
     "STORAGE": "AKIA" + "HUNTER22" * 2,
 }
 

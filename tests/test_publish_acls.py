@@ -119,3 +119,20 @@ def test_truncated_nfs4_acl_is_refused(cluster, tmp_path):
     source = write_archive(tmp_path / "source.tar", headers)
     assert '"tool": its NFSv4 ACL is truncated' in get_refusal(
         cluster, "publish", source, "--path=app")
+
+
+@pytest.mark.parametrize("kind", ["mount", "listed", "archive"])
+def test_acl_in_a_vendor_format_is_refused(cluster, tmp_path, kind):
+    with contextlib.ExitStack() as stack:
+        if kind == "mount":
+            source = stack.enter_context(
+                mount_fuse_mock(tmp_path, "nfs4", MOCK_ACL="01", MOCK_NAME="system.cifs_acl"))
+        elif kind == "listed":
+            source = write_tree(tmp_path / "source", {"tool": "1"})
+            os.setxattr(source / "tool", "security.NTACL", b"1")
+        else:
+            source = write_archive(tmp_path / "source.tar", {"SCHILY.xattr.security.NTACL": "1"})
+        message = get_refusal(cluster, "publish", source, "--path=app")
+        assert '"/app/tool" has an ACL' in message and "--allow unknown-acl" in message
+        for option in ("--allow=unknown-acl", "--world-readable"):
+            cluster.publish(source, "app", option)

@@ -21,6 +21,7 @@ class Registry(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), RegistryHandler)
         self.layout = layout
         self.latest = None
+        self.on_blob_request = lambda: None
         self.blob_request_count = 0
         self.host = f"127.0.0.1:{self.server_port}"
         self.image = f"docker://{self.host}/app"
@@ -39,6 +40,8 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         name = self.path.rpartition("/")[2].replace("latest", self.server.latest)
         self.server.blob_request_count += "/blobs/" in self.path
+        if "/blobs/" in self.path:
+            self.server.on_blob_request()
         path = self.server.layout / get_blob_path({"digest": name})
         if name and not path.is_file():
             return self.send_error(404)
@@ -133,3 +136,20 @@ def test_only_abandoned_downloads_are_removed(cluster, registry, tmp_path):
         cluster.run_publisher_command("publish", f"{registry.image}@{registry.latest}",
                                       "--path=image")
     assert os.listdir(tmp_path / "spool") == [locked.name]
+
+
+def test_signature_policy_of_the_tag_applies(cluster, registry, tmp_path):
+    policy = {"default": [{"type": "insecureAcceptAnything"}],
+              "transports": {"docker": {f"{registry.host}/app:latest": [{"type": "reject"}]}}}
+    (tmp_path / ".config/containers/policy.json").write_text(json.dumps(policy))
+    assert "rejected by policy" in get_refusal(cluster, registry.image + ":latest")
+    cluster.run_publisher_command("publish", f"{registry.image}@{registry.latest}", "--path=image")
+
+
+def test_recorded_digest_is_that_of_the_content_if_the_tag_moves(cluster, registry):
+    new_digest = registry.latest
+    registry.push_image("old")
+    registry.on_blob_request = lambda: setattr(registry, "latest", new_digest)
+    cluster.run_publisher_command("publish", registry.image + ":latest", "--path=image")
+    assert read_file(cluster, HOST_ARCHITECTURE) == "1"
+    assert new_digest in read_file(cluster, ".singularity.d/registry-source")

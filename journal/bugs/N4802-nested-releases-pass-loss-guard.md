@@ -15,17 +15,13 @@ The guard counts the lost subdirectories of the written directory, and `x86_64` 
 
 ## Fix
 
-None is needed. The user removed those releases, and earlier revisions keep them. A check of deeper levels would refuse a next build that
-renames its inner directories. The manual states the depth.
-
-## Failed attempts
-
-None was built.
+It was first ruled no bug, because a check of deeper levels would refuse a next build that renames its inner directories. A rename keeps their number, however.
+So `remove-subdirectories` also refuses a change that leaves a deeper directory with fewer than half as many releases. The search enters no release.
 
 ## Cost
 
-None.
+The publisher lists each changed directory above the releases. Replacing three releases by three others still passes.
 
 ## Tests
 
-Expected to fail: `test_replacing_all_releases_of_a_platform_needs_force` in tests/known_bugs/test_transaction_bugs.py.
+`test_no_command_removes_most_releases_of_a_deeper_directory` in tests/test_guards_of_all_commands.py.

@@ -33,9 +33,13 @@ None was built. Checking names alone was considered, but would publish the passw
 
 ## Cost
 
-An image with suspect names needs one option for each. A generated token without a known prefix, under an ordinary name, is no longer detected.
-No rule can separate it from a public identifier: `BUILD_ID` and `SERVICE` may hold the same text, and 0.4.0's rule also missed every
-hexadecimal token.
+An image with suspect names needs one option for each.
+
+## Generated tokens
+
+That fix published a generated token without a known prefix under an ordinary name, which 0.4.0 had omitted. No rule can separate it from a public identifier,
+but a refusal need not: a value with 20 random letters of both cases, or a hexadecimal one of 32 digits whose name declares no checksum, is refused too.
+A false match costs one `--keep-setting`, and never changes what is published.
 
 ## Tests
 

@@ -24,7 +24,14 @@ None was built. Translating the path would make one command write different path
 
 ## Cost
 
-The publisher looks up each absolute path on its own machine. One without a mount cannot know the workers' mount point, and checks nothing.
+The publisher looks up each absolute path on its own machine.
+
+## Without a mount
+
+A publisher without a mount cannot know the workers' mount point. It refuses an absolute path that creates a top directory and later names an existing one,
+unless another absolute path of the command starts with an existing one. `/sw/new/v1` still passes, since it equals a real new `/sw`; only a mount point that the
+repository records could tell them apart, and sites choose their own. `test_path_with_a_mount_point_of_other_machines_is_refused` in
+tests/test_guards_of_all_commands.py covers it.
 
 ## Tests
 

@@ -33,7 +33,7 @@ The first three fixes each closed one history, and kept the single revision numb
 ## Cost
 
 More refusals if `gc` keeps fewer days than `expire`. They name `--sort-by name` and `mtime`. An entry that an expired revision replaced by one with
-the same content and mtime keeps its earlier age, since nothing records that.
+the same content and mtime kept its earlier age, until [the search stopped at expired revisions](../expiry-ages.md).
 
 ## Tests
 

@@ -110,6 +110,18 @@ TagHistory ParseTagHistory(const Entry& link) {
 
 }  // namespace
 
+std::optional<uint64_t> FindLastRevisionOfAge(std::span<const RevisionRecord> records,
+                                              uint64_t run_time_ms, Duration age) {
+  const auto age_ms =
+      static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(age).count());
+  std::optional<uint64_t> revision;
+  for (const RevisionRecord& record : records) {
+    if (run_time_ms >= age_ms && record.run_time_ms <= run_time_ms - age_ms)
+      revision = record.revision;
+  }
+  return revision;
+}
+
 Status ValidateTagName(std::string_view name) {
   if (IsValidName(name) && EscapeControlCharacters(name) == name && !ParseUint64(name)) {
     return OkStatus();

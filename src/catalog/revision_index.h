@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "catalog/tree_reader.h"
 #include "format/recorded_operations.h"
 
@@ -32,6 +33,12 @@ struct RevisionRecord {
   // See ComputeOperationsDigest. It is empty in the records of 0.4.0 and earlier.
   std::string operations_digest;
 };
+
+// Returns the newest of `records` that was committed at least `age` before the origin's cumulative
+// run time reached `run_time_ms`. Its predecessors were too, even if an origin up to 0.4.0 has
+// reset the run time since.
+std::optional<uint64_t> FindLastRevisionOfAge(std::span<const RevisionRecord> records,
+                                              uint64_t run_time_ms, Duration age);
 
 // The past of a tag name. All numbers are 0 if no origin after 0.4.0 has changed the tag.
 struct TagHistory {

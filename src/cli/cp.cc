@@ -15,7 +15,8 @@ struct CopyOptions {
 };
 
 StatusOr<int> RunCopy(CopyOptions& options) {
-  ZENITH_ASSIGN_OR_RETURN(const TreePath source, ParseTreePath(options.source));
+  ZENITH_ASSIGN_OR_RETURN(const TreePath source,
+                          options.review.guard.ParseTargetPath(options.source));
   ZENITH_ASSIGN_OR_RETURN(const TreePath destination,
                           options.review.guard.ParseTargetPath(options.destination));
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {destination}));

@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "cli/commit_output.h"
+#include "cli/lifetime_option.h"
 #include "cli/mount_arguments.h"
 #include "cli/record_output.h"
 #include "publish/applied_record.h"
@@ -29,14 +30,15 @@ struct Selection {
   std::map<std::string, TreePath> link_paths;  // By the name of the old entry that each one keeps.
 };
 
-RetentionPolicy GetPolicy(const ExpireOptions& options) {
-  RetentionPolicy policy{.kept_count = options.kept_count};
+StatusOr<RetentionPolicy> FetchPolicy(const ExpireOptions& options, OriginClient& origin) {
+  RetentionPolicy policy{.kept_count = options.kept_count, .max_age = options.max_age};
   if (options.order == "mtime") policy.order = AgeOrder::kMtime;
   if (options.order == "name") policy.order = AgeOrder::kName;
-  if (options.max_age) {
-    policy.min_kept_unix_seconds =
-        GetUnixSeconds() - std::chrono::ceil<std::chrono::seconds>(*options.max_age).count();
-  }
+  if (!options.max_age) return policy;
+  const StatusOr<uint64_t> head_age_ms = origin.FetchHeadAgeMilliseconds();
+  ZENITH_RETURN_IF_ERROR(
+      AddContext(head_age_ms.status(), "--older-than needs the run time of an origin after 0.4.0"));
+  policy.head_age_ms = *head_age_ms;
   return policy;
 }
 
@@ -118,9 +120,10 @@ StatusOr<Selection> SelectEntries(const ExpireOptions& options, const DraftStore
   }
   ZENITH_ASSIGN_OR_RETURN(const std::vector<Entry> entries, ListCandidates(options, store));
   ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> searched_paths, ListSearchedPaths(options, store));
+  ZENITH_ASSIGN_OR_RETURN(const RetentionPolicy policy, FetchPolicy(options, store.origin()));
   ZENITH_ASSIGN_OR_RETURN(const std::vector<std::string> old_names,
                           SelectOldEntries(store.reader(), store.origin().base_manifest(),
-                                           options.directory_path, entries, GetPolicy(options)));
+                                           options.directory_path, entries, policy));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, store.LookUpBase({}));
   Selection selection;
   ZENITH_ASSIGN_OR_RETURN(
@@ -196,7 +199,8 @@ void DefineExpireCommand(Command& command) {
                        "The directory in the repository whose subdirectories expire")
       .SetRequired();
   command.AddOption("--keep-last", options->kept_count, "Keep the newest N entries");
-  command.AddOption("--older-than", options->max_age, "Keep the entries that are not this old");
+  RequireUnit(command.AddOption("--older-than", options->max_age,
+                                "Keep the entries that are not this old"));
   command.AddChoiceOption("--sort-by", options->order, {"published", "mtime", "name"},
                           "What gives an entry's age");
   command

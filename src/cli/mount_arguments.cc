@@ -64,13 +64,39 @@ Status CheckRepositoryPath(OriginClient& origin, const TreePath& path) {
       Quote(FormatTreePath(intended_path)), Quote(FormatTreePath(path).substr(1)));
 }
 
+// This machine need not mount the repository where the workers do. A path that creates a top
+// directory, and later names an existing one, probably starts with their mount point.
+Status CheckNewTopDirectories(OriginClient& origin, const std::vector<TreePath>& absolute_paths) {
+  const DraftStore store(origin);
+  Status refusal;
+  for (const TreePath& path : absolute_paths) {
+    for (size_t index = 0; index < path.size(); ++index) {
+      ZENITH_ASSIGN_OR_RETURN(const EntryPtr top, store.LookUpBase(TreePath{path[index]}));
+      // The command uses the repository's own paths.
+      if (index == 0 && top != nullptr) return OkStatus();
+      if (!IsDirectory(top.get())) continue;
+      const auto split = path.begin() + static_cast<ptrdiff_t>(index);
+      refusal.Update(InvalidArgumentError(
+          "{} starts with {}, which the repository lacks and which may be its mount point, but "
+          "paths "
+          "start at the repository's root; nothing was changed; write {}, or {} if the repository "
+          "itself "
+          "should have that path",
+          Quote(FormatTreePath(path)), Quote(FormatTreePath(TreePath(path.begin(), split))),
+          Quote(FormatTreePath(TreePath(split, path.end()))),
+          Quote(FormatTreePath(path).substr(1))));
+    }
+  }
+  return refusal;
+}
+
 }  // namespace
 
 Status CheckRepositoryPaths(OriginClient& origin, const std::vector<TreePath>& absolute_paths) {
   for (const TreePath& path : absolute_paths) {
     ZENITH_RETURN_IF_ERROR(CheckRepositoryPath(origin, path));
   }
-  return OkStatus();
+  return CheckNewTopDirectories(origin, absolute_paths);
 }
 
 Status CheckSourceHasRawSymlinks(const std::string& source) {

@@ -1,4 +1,3 @@
-#include <filesystem>
 #include <memory>
 
 #include "cli/publish_runner.h"
@@ -21,22 +20,6 @@ std::optional<PathChange> GetMainChange(const PublishCommandOptions& options) {
   const auto type = options.overlay ? PathChange::Type::kOverlay : PathChange::Type::kPut;
   return PathChange{
       .type = type, .path = *options.path, .source = options.source, .image = options.image};
-}
-
-void RecordPipedPath(const PathChange& change, LossGuardOptions& guard) {
-  if (change.type != PathChange::Type::kPut) return;
-  std::error_code error;
-  if (std::filesystem::is_other(change.source == "-" ? "/dev/stdin" : change.source, error)) {
-    guard.piped_paths.push_back(change.path);
-  }
-}
-
-StatusOr<int> RunPublishCommand(PublishCommandOptions& options) {
-  const std::optional<PathChange> main_change = GetMainChange(options);
-  LossGuardOptions& guard = options.publish.review.guard;
-  if (main_change) RecordPipedPath(*main_change, guard);
-  for (const PathChange& change : options.further_changes) RecordPipedPath(change, guard);
-  return RunPublish(options, main_change);
 }
 
 StatusOr<bool> HasProvenance(OriginClient& origin, const TreePath& path,
@@ -66,15 +49,18 @@ std::string FormatContentOptions(const PublishCommandOptions& options) {
 StatusOr<int> PublishRegistryImage(PublishCommandOptions& options, const TreePath& path) {
   ZENITH_ASSIGN_OR_RETURN(const auto image,
                           RegistryImage::Resolve(options.source, options.image.platform));
-  options.image.provenance = image->FormatProvenance() + FormatContentOptions(options);
+  const auto format_provenance = [&] {
+    return image->FormatProvenance() + FormatContentOptions(options);
+  };
   if (options.skips_unchanged_image) {
     ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
     ZENITH_ASSIGN_OR_RETURN(const bool is_unchanged,
-                            HasProvenance(*origin, path, options.image.provenance));
+                            HasProvenance(*origin, path, format_provenance()));
     if (is_unchanged) return PrintUnchangedResult(*origin, options.commit);
   }
   ZENITH_ASSIGN_OR_RETURN(options.source, image->DownloadLayout());
-  return RunPublishCommand(options);
+  options.image.provenance = format_provenance();
+  return RunPublish(options, GetMainChange(options));
 }
 
 Status ValidateOptions(const PublishCommandOptions& options) {
@@ -128,7 +114,8 @@ void DefinePublishCommand(Command& command) {
       "zenith publish http://origin:8000 --symlink sw/latest=v1 --key publisher.key");
   command.SetValidator([options] { return ValidateOptions(*options); });
   command.SetActionWithExitCode([options] {
-    if (!options->path || !IsRegistryReference(options->source)) return RunPublishCommand(*options);
+    if (!options->path || !IsRegistryReference(options->source))
+      return RunPublish(*options, GetMainChange(*options));
     return PublishRegistryImage(*options, *options->path);
   });
 }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <future>
@@ -158,6 +159,13 @@ std::vector<PathChange> ListChanges(const PublishRunOptions& options,
     return change.type == PathChange::Type::kRemove;
   });
   return changes;
+}
+
+bool MayBePipe(const std::string& source) {
+  struct stat attributes {};
+  const int result =
+      source == "-" ? fstat(STDIN_FILENO, &attributes) : stat(source.c_str(), &attributes);
+  return result != 0 || (!S_ISREG(attributes.st_mode) && !S_ISDIR(attributes.st_mode));
 }
 
 // Fails if a change replaces what an earlier one writes. A transaction checks its own work.
@@ -332,6 +340,9 @@ StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathCha
   ZENITH_RETURN_IF_ERROR(CheckNoChangeIsDiscarded(options.publish.changes));
   for (const PathChange& change : options.publish.changes) {
     if (change.HasSource()) ZENITH_RETURN_IF_ERROR(CheckSourceHasRawSymlinks(change.source));
+    if (change.type == PathChange::Type::kPut && MayBePipe(change.source)) {
+      options.publish.review.guard.piped_paths.push_back(change.path);
+    }
   }
   AttemptHistory history;
   StatusOr<int> result = AttemptPublish(options, main_change, start, history);

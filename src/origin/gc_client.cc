@@ -119,15 +119,8 @@ StatusOr<GcResult> CollectOnOrigin(const GcOptions& options, const PrivateKey& k
 std::vector<uint64_t> SelectExpiredRevisions(std::span<const RevisionRecord> records,
                                              const std::map<std::string, uint64_t>& tags,
                                              uint64_t run_time_ms, Duration retention_period) {
-  const auto retention_ms =
-      static_cast<uint64_t>(std::chrono::ceil<std::chrono::milliseconds>(retention_period).count());
-  if (run_time_ms < retention_ms) return {};
-  // The newest revision that was committed before the retention period. Its predecessors were too,
-  // even if an origin up to 0.4.0 has reset the run time since.
-  uint64_t cutoff_revision = 0;
-  for (const RevisionRecord& record : records) {
-    if (record.run_time_ms <= run_time_ms - retention_ms) cutoff_revision = record.revision;
-  }
+  const uint64_t cutoff_revision =
+      FindLastRevisionOfAge(records, run_time_ms, retention_period).value_or(0);
   std::set<uint64_t> tagged_revisions;
   for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
   std::vector<uint64_t> expired_revisions;

@@ -119,6 +119,7 @@ void ReadExtendedAttributes(archive_entry* header, ArchiveMember& member) {
       attributes.emplace(name, std::string(static_cast<const char*>(value), size));
     } else {
       member.has_dropped_attributes |= IsSignificantAttribute(ToView(name));
+      member.has_unknown_acl |= IsUnknownAclAttribute(ToView(name));
     }
   }
   member.entry.SetAttributes(std::move(attributes));

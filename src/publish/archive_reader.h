@@ -21,6 +21,7 @@ struct ArchiveMember {
   Entry entry;  // Attributes only.
   SpecialKind special_kind = SpecialKind::kNone;
   bool has_dropped_attributes = false;  // See SourceItem.
+  bool has_unknown_acl = false;
   // What GNU tar's listing of a directory in an incremental archive says.
   bool omits_children = false;
   bool renames_directories = false;

@@ -95,38 +95,45 @@ struct FileAttributes {
   dev_t device;
   bool has_several_names;
   bool has_dropped_attributes = false;
+  bool has_unknown_acl = false;
   std::shared_ptr<const EntryMetadata> metadata;
   Status metadata_status;  // No error if the entry is excluded.
 };
 
 // Applies the access ACL of the entry `name`, if it has one, to `attributes`.
 Status ApplyAccessAcl(const OpenDirectory& directory, const std::string& name,
-                      struct stat& attributes) {
-  if (!S_ISREG(attributes.st_mode) && !S_ISDIR(attributes.st_mode)) return OkStatus();
+                      FileAttributes& attributes) {
   const AttributePath path = directory.GetAttributePath(name);
   if (const auto value = ReadAttribute(path, kAccessAclAttribute)) {
-    attributes.st_mode = RestrictModeToAcl(attributes.st_mode, ParseAclAttribute(*value));
+    attributes.mode = RestrictModeToAcl(attributes.mode, ParseAclAttribute(*value));
     return OkStatus();
   }
-  // A file system with POSIX ACLs, which reports ENODATA, has no NFSv4 ACLs.
+  // A file system with POSIX ACLs, which reports ENODATA, has no others that it does not list.
+  if (errno == ENODATA) return OkStatus();
   if (const auto value = errno == ENOTSUP ? ReadAttribute(path, kNfs4AclAttribute) : std::nullopt) {
     const auto acl = ParseNfs4AclAttribute(*value);
     if (!acl.ok()) return AddContext(acl.status(), Quote(directory.GetChildPath(name)));
-    attributes.st_mode = RestrictModeToNfs4Acl(attributes.st_mode, *acl);
+    attributes.mode = RestrictModeToNfs4Acl(attributes.mode, *acl);
     return OkStatus();
   }
-  if (errno == ENODATA || errno == ENOTSUP) return OkStatus();
-  return directory.MakeChildError("read the ACL of", name);
+  if (errno != ENODATA && errno != ENOTSUP)
+    return directory.MakeChildError("read the ACL of", name);
+  // The clients of SMB and AFS list no ACL among the attributes.
+  for (const char* attribute_name : {"system.cifs_acl", "afs.acl"}) {
+    attributes.has_unknown_acl |= ReadAttribute(path, attribute_name) || errno == EACCES;
+  }
+  return OkStatus();
 }
 
 // Completes `status`, which describes the entry `name`.
 StatusOr<FileAttributes> LoadFileAttributes(const OpenDirectory& directory, const std::string& name,
-                                            struct stat status) {
-  ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(directory, name, status));
+                                            const struct stat& status) {
   FileAttributes attributes(status);
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return attributes;
+  ZENITH_RETURN_IF_ERROR(ApplyAccessAcl(directory, name, attributes));
   if (auto local = ReadLocalAttributes(directory.GetAttributePath(name))) {
     attributes.has_dropped_attributes = local->has_other_attributes;
+    attributes.has_unknown_acl |= local->has_unknown_acl;
     Entry entry;
     entry.SetAttributes(std::move(local->user_attributes));
     attributes.metadata = std::move(entry.metadata);
@@ -239,6 +246,7 @@ SourceItem MakeItem(std::string name, EntryType type, const FileAttributes& attr
   item.entry.mtime = attributes.version.mtime;
   item.entry.metadata = attributes.metadata;
   item.has_dropped_attributes = attributes.has_dropped_attributes;
+  item.has_unknown_acl = attributes.has_unknown_acl;
   item.refusal = attributes.metadata_status;
   if (attributes.has_several_names) item.identity = {attributes.device, attributes.version.inode};
   return item;

@@ -73,6 +73,7 @@ std::optional<LocalAttributes> ReadLocalAttributes(const AttributePath& file) {
   for (const std::string_view name : names) {
     if (is_cvmfs || !IsUserAttribute(name)) {
       attributes.has_other_attributes |= IsSignificantAttribute(name);
+      attributes.has_unknown_acl |= IsUnknownAclAttribute(name);
       continue;
     }
     std::optional<std::string> value = ReadAttribute(file, std::string(name).c_str());

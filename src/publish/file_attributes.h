@@ -25,6 +25,7 @@ std::optional<std::string> ReadAttribute(const AttributePath& file, const char* 
 struct LocalAttributes {
   ExtendedAttributes user_attributes;
   bool has_other_attributes = false;  // See IsSignificantAttribute.
+  bool has_unknown_acl = false;
 };
 
 std::optional<LocalAttributes> ReadLocalAttributes(const AttributePath& file);

@@ -28,6 +28,7 @@ struct Attributes {
   bool is_forward_link;
   SpecialKind special_kind;
   bool has_dropped_attributes;
+  bool has_unknown_acl;
   uint16_t storage_index;
   uint16_t layer_number;
   uint64_t file_id;
@@ -53,6 +54,7 @@ MemberRecord DecodeRow(sqlite3_stmt* statement) {
                       .is_forward_link = attributes.is_forward_link,
                       .special_kind = attributes.special_kind,
                       .has_dropped_attributes = attributes.has_dropped_attributes,
+                      .has_unknown_acl = attributes.has_unknown_acl,
                       .storage_index = attributes.storage_index,
                       .layer_number = attributes.layer_number,
                       .file_id = attributes.file_id};
@@ -118,6 +120,7 @@ Status MemberTable::PutRecord(uint64_t parent_id, const MemberRecord& record) {
                                  record.is_forward_link,
                                  record.special_kind,
                                  record.has_dropped_attributes,
+                                 record.has_unknown_acl,
                                  record.storage_index,
                                  record.layer_number,
                                  record.file_id};

@@ -26,6 +26,7 @@ struct MemberRecord {
   bool is_forward_link = false;
   SpecialKind special_kind = SpecialKind::kNone;
   bool has_dropped_attributes = false;
+  bool has_unknown_acl = false;
   uint16_t storage_index = 0;  // Names the file that holds the content.
   uint16_t layer_number = 0;   // The last image layer that wrote the entry, or one below it.
   uint64_t file_id = 0;        // Shared by the records that hard links have copied from it.

@@ -132,4 +132,12 @@ bool IsSignificantAttribute(std::string_view name) {
   return !name.empty() && name != "security.selinux";
 }
 
+bool IsUnknownAclAttribute(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"afs.acl", "com.apple.acl.text", "security.NTACL", "security.nfs4acl_ndr",
+       "security.nfs4acl_xdr", "system.cifs_acl", "system.gpfs_nfs4_acl", "system.nfs4_acl_xdr",
+       "system.ntfs_acl", "system.richacl", "system.smb3_acl"});
+  return std::ranges::count(kNames, name) > 0;
+}
+
 }  // namespace zenith

@@ -63,6 +63,7 @@ struct SourceItem {
   bool is_implied = false;
   SpecialKind special_kind = SpecialKind::kNone;  // Unless kNone, `entry` has only a name.
   bool has_dropped_attributes = false;            // An ACL, or attributes that `entry` cannot hold.
+  bool has_unknown_acl = false;                   // See IsUnknownAclAttribute.
   std::optional<FileIdentity> identity;           // Set if the file may have several names.
   // The mode comes from the repository, and is therefore neither checked nor changed.
   bool has_published_mode = false;
@@ -128,5 +129,8 @@ struct ImageOptions {
 // holds a container image yields the image's root filesystem.
 StatusOr<std::unique_ptr<Source>> OpenSource(const std::string& path,
                                              const ImageOptions& options = {});
+
+// True for an attribute with an ACL in a vendor's format, which the publisher cannot evaluate.
+bool IsUnknownAclAttribute(std::string_view name);
 
 }  // namespace zenith

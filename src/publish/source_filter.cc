@@ -230,6 +230,7 @@ class FilteredSource : public Source {
 
   Status AcceptItem(SourceItem& item) {
     ZENITH_RETURN_IF_ERROR(item.refusal);
+    ZENITH_RETURN_IF_ERROR(CheckAclIsKnown(item));
     const bool is_private = !levels_.empty() && (item.entry.mode & S_IXOTH) == 0;
     EntryPtr base = filter_.overlay_base;
     if (!levels_.empty()) {
@@ -244,6 +245,19 @@ class FilteredSource : public Source {
     if (item.OpensDirectory())
       levels_.push_back({relative_path_.size(), std::move(base), is_private});
     return OkStatus();
+  }
+
+  Status CheckAclIsKnown(const SourceItem& item) const {
+    if (!item.has_unknown_acl || filter_.options.makes_world_readable ||
+        Allows(GuardRule::kUnknownAcl)) {
+      return OkStatus();
+    }
+    return FailedPreconditionError(
+        "{} has an ACL in a vendor's format, which may deny what its mode {:04o} allows (rule {}); "
+        "nothing "
+        "was changed; if the modes alone may decide who reads the source, add {}",
+        Quote(GetPath()), item.entry.mode, GetRuleName(GuardRule::kUnknownAcl),
+        FormatAllowOption(GuardRule::kUnknownAcl));
   }
 
   void AssignHardLink(SourceItem& item) {

@@ -76,6 +76,7 @@ Status TarSource::LoadArchive(std::unique_ptr<ArchiveInput> input) {
     MemberRecord record{.entry = member->entry,
                         .special_kind = member->special_kind,
                         .has_dropped_attributes = member->has_dropped_attributes,
+                        .has_unknown_acl = member->has_unknown_acl,
                         .storage_index = spool_index};
     Status status;
     if (record.entry.is_file() && record.entry.size > 0) {
@@ -163,6 +164,7 @@ SourceItem TarSource::MakeItem(const MemberRecord& record) {
   SourceItem item{.is_implied = record.is_implied,
                   .special_kind = record.special_kind,
                   .has_dropped_attributes = record.has_dropped_attributes,
+                  .has_unknown_acl = record.has_unknown_acl,
                   .entry = record.entry};
   if (tree_.MayHaveSeveralNames(record)) item.identity = {0, record.file_id};
   if (record.entry.is_file()) {

@@ -1,153 +1,112 @@
 #include "publish/expiry/entry_ages.h"
 
-#include <algorithm>
-#include <cstring>
+#include <absl/strings/ascii.h>
 
-#include "catalog/directory_history.h"
-#include "catalog/tree_diff.h"
+#include <algorithm>
+#include <compare>
+
+#include "catalog/revision_index.h"
+#include "publish/expiry/publish_revisions.h"
 
 namespace zenith {
 namespace {
 
 struct DatedEntry {
   const Entry* entry;
-  // The bounds of the retained revision that first has it. They differ if it has changed in
-  // revisions whose operations are unknown, since that may have been a hotfix or a replacement.
-  uint64_t min_revision = 0;
-  uint64_t max_revision = 0;
-  int64_t min_unix_seconds = 0;
-  int64_t max_unix_seconds = 0;
-  uint64_t restored_revision = UINT64_MAX;  // A rollback has undone the entry's changes after it.
+  RevisionRange published;  // Only for AgeOrder::kPublished.
 };
 
-enum class Renewal : uint8_t { kNo, kPossible, kCertain };
+// Removes the digits at the start of `text`, and returns them without leading zeros.
+std::string_view ConsumeNumber(std::string_view& text) {
+  std::string_view digits = text.substr(0, text.find_first_not_of("0123456789"));
+  text.remove_prefix(digits.size());
+  digits.remove_prefix(std::min(digits.find_first_not_of('0'), digits.size()));
+  return digits;
+}
+
+// Compares numbers by value, so "v01" and "v1" are equivalent.
+std::weak_ordering CompareNames(std::string_view left, std::string_view right) {
+  while (!left.empty() && !right.empty()) {
+    if (absl::ascii_isdigit(left.front()) && absl::ascii_isdigit(right.front())) {
+      const std::string_view left_number = ConsumeNumber(left);
+      const std::string_view right_number = ConsumeNumber(right);
+      if (left_number.size() != right_number.size())
+        return left_number.size() <=> right_number.size();
+      if (left_number != right_number) return left_number <=> right_number;
+    } else if (left.front() != right.front()) {
+      break;
+    } else {
+      left.remove_prefix(1);
+      right.remove_prefix(1);
+    }
+  }
+  return left <=> right;
+}
 
 bool HasLowerName(const DatedEntry& left, const DatedEntry& right) {
-  return strverscmp(left.entry->name.c_str(), right.entry->name.c_str()) < 0;
-}
-
-bool MayChangeDirectory(const OperationLog& log, const TreePath& directory_path) {
-  return !log.is_complete ||
-         std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
-           return (operation.ReplacesPath() || operation.EditsBelowPath()) &&
-                  (HasPathPrefix(operation.path, directory_path) ||
-                   HasPathPrefix(directory_path, operation.path));
-         });
-}
-
-// Whether the revision with `log` has created the entry at `path` or replaced it by another.
-StatusOr<Renewal> DetectRenewal(const TreeReader& reader, const OperationLog& log,
-                                const TreePath& path, const Entry* before, const Entry* after) {
-  if (before == nullptr || after == nullptr) return Renewal::kCertain;
-  bool is_change_a_replacement = after->is_file();
-  for (const RecordedOperation& operation : log.operations) {
-    if (operation.ReplacesPath() && operation.path == path) return Renewal::kCertain;
-    is_change_a_replacement |=
-        log.is_complete && operation.ReplacesPath() && HasPathPrefix(path, operation.path);
-  }
-  if (!is_change_a_replacement && log.is_complete) return Renewal::kNo;
-  ZENITH_ASSIGN_OR_RETURN(const auto difference, FindContentDifference(reader, before, after));
-  if (difference && is_change_a_replacement) return Renewal::kCertain;
-  return !log.is_complete && (difference || before->mtime != after->mtime) ? Renewal::kPossible
-                                                                           : Renewal::kNo;
-}
-
-// Returns the revision from which a rollback in `log` has restored `path`, if there is one.
-std::optional<uint64_t> FindRestoredRevision(const OperationLog& log, const TreePath& path) {
-  for (const RecordedOperation& operation : log.operations) {
-    if (operation.type == Operation::Type::kCopy && operation.source_path == operation.path &&
-        operation.number && HasPathPrefix(path, operation.path)) {
-      return operation.number;
-    }
-  }
-  return std::nullopt;
-}
-
-StatusOr<EntryPtr> LoadEntry(const TreeReader& reader, const RevisionRecord& record,
-                             const TreePath& path) {
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr root, reader.LoadRoot(record.root));
-  return reader.LookUpPath(std::move(root), path);
-}
-
-// Goes back through the revisions, and reads only the trees of those that concern the directory.
-Status LoadPublishTimes(const TreeReader& reader, const Manifest& head,
-                        const TreePath& directory_path, std::vector<DatedEntry>& entries) {
-  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records, index.ListRevisions());
-  std::vector<DatedEntry*> undated;
-  for (DatedEntry& dated : entries) {
-    dated = {dated.entry, records.front().revision, records.front().revision, INT64_MIN,
-             records.front().publish_unix_seconds};
-    undated.push_back(&dated);
-  }
-  for (size_t position = records.size() - 1; position > 0 && !undated.empty(); --position) {
-    const RevisionRecord& previous = records[position - 1];
-    const RevisionRecord& record = records[position];
-    ZENITH_ASSIGN_OR_RETURN(OperationLog log, index.LoadOperations(record));
-    ZENITH_ASSIGN_OR_RETURN(
-        const bool has_gap,
-        MayFollowExpiredRevisions(index, previous.revision, std::span(records).subspan(position)));
-    log.is_complete &= !has_gap;
-    if (!MayChangeDirectory(log, directory_path)) continue;
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr before, LoadEntry(reader, previous, directory_path));
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr after, LoadEntry(reader, record, directory_path));
-    for (DatedEntry* dated : std::exchange(undated, {})) {
-      const std::span name(&dated->entry->name, 1);
-      const auto restored_revision = FindRestoredRevision(log, JoinTreePaths(directory_path, name));
-      if (record.revision <= dated->restored_revision && restored_revision) {
-        if (*restored_revision > records.front().revision &&
-            !std::ranges::binary_search(records, *restored_revision, {},
-                                        &RevisionRecord::revision)) {
-          return FailedPreconditionError(
-              "cannot tell when {} was published, because gc has expired revision {}, from which a "
-              "rollback restored it; nothing was changed; give --sort-by name or --sort-by mtime",
-              Quote(dated->entry->name), *restored_revision);
-        }
-        dated->restored_revision = *restored_revision;
-      }
-      if (record.revision > dated->restored_revision) {
-        undated.push_back(dated);
-        continue;
-      }
-      ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader.LookUpPath(before, name));
-      ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, name));
-      ZENITH_ASSIGN_OR_RETURN(const Renewal renewal,
-                              DetectRenewal(reader, log, JoinTreePaths(directory_path, name),
-                                            old_child.get(), new_child.get()));
-      if (renewal != Renewal::kNo && record.revision > dated->max_revision) {
-        dated->max_revision = record.revision;
-        dated->max_unix_seconds = record.publish_unix_seconds;
-      }
-      if (renewal == Renewal::kCertain) {
-        dated->min_revision = record.revision;
-        dated->min_unix_seconds = (has_gap ? previous : record).publish_unix_seconds;
-      } else {
-        undated.push_back(dated);
-      }
-    }
-  }
-  return OkStatus();
+  return std::is_lt(CompareNames(left.entry->name, right.entry->name));
 }
 
 // Fails unless the records show that `older` precedes `newer`. Within one revision, their names and
-// mtimes must agree, and no expired revision may have published either: a hotfix changes an mtime.
+// mtimes must agree.
 Status CheckOrder(const DatedEntry& older, const DatedEntry& newer, AgeOrder order) {
-  const bool share_revision =
-      older.min_revision == newer.max_revision && older.max_revision == newer.min_revision;
-  if (order == AgeOrder::kName || older.max_revision < newer.min_revision ||
-      (share_revision && older.entry->mtime < newer.entry->mtime &&
-       (order == AgeOrder::kMtime ||
-        (older.min_unix_seconds == older.max_unix_seconds && HasLowerName(older, newer))))) {
-    return OkStatus();
+  const auto refuse = [&](std::string_view reason, std::string_view other_orders) {
+    return FailedPreconditionError(
+        "cannot tell whether {} is older than {}, because {}; nothing was changed; give --sort-by "
+        "{}",
+        Quote(older.entry->name), Quote(newer.entry->name), reason, other_orders);
+  };
+  const bool has_lower_mtime = older.entry->mtime < newer.entry->mtime;
+  if (order == AgeOrder::kName) {
+    return HasLowerName(older, newer)
+               ? OkStatus()
+               : refuse("their numbers are equal", "published or --sort-by mtime");
   }
-  return FailedPreconditionError(
-      "cannot tell whether {} is older than {}, because {}; nothing was changed; give --sort-by {}",
-      Quote(older.entry->name), Quote(newer.entry->name),
-      order == AgeOrder::kMtime ? "they have the same mtime"
-      : share_revision          ? "the same retained revision first has both"
-                                : "an expired revision has either replaced or edited one of them",
-      order == AgeOrder::kMtime ? "name" : "name or --sort-by mtime");
+  if (order == AgeOrder::kMtime)
+    return has_lower_mtime ? OkStatus() : refuse("they have the same mtime", "name");
+  if (older.published.last < newer.published.first) return OkStatus();
+  if (older.published.first != older.published.last || older.published != newer.published) {
+    return refuse("an expired or unrecorded revision may have published or restored one of them",
+                  "name or --sort-by mtime");
+  }
+  if (has_lower_mtime && HasLowerName(older, newer)) return OkStatus();
+  return refuse("the same revision has published both", "name or --sort-by mtime");
 }
+
+// Applies RetentionPolicy::max_age.
+class AgeLimit {
+ public:
+  AgeLimit(const RetentionPolicy& policy, std::span<const RevisionRecord> records)
+      : policy_(policy) {
+    if (!policy.max_age) return;
+    const RevisionRecord& head = records.back();
+    last_old_revision_ =
+        FindLastRevisionOfAge(records, head.run_time_ms + policy.head_age_ms, *policy.max_age)
+            .value_or(0);
+    // An mtime is a date, so it is old only if it is so by the clocks of both machines.
+    const int64_t origin_seconds =
+        head.publish_unix_seconds + static_cast<int64_t>(policy.head_age_ms / 1000);
+    last_old_unix_seconds_ = std::min(origin_seconds, GetUnixSeconds()) -
+                             std::chrono::ceil<std::chrono::seconds>(*policy.max_age).count();
+  }
+
+  StatusOr<bool> KeepsEntry(const DatedEntry& dated) const {
+    if (!policy_.max_age) return false;
+    if (policy_.order == AgeOrder::kMtime)
+      return dated.entry->mtime.seconds > last_old_unix_seconds_;
+    if (dated.published.last <= last_old_revision_) return false;
+    if (dated.published.first > last_old_revision_) return true;
+    return FailedPreconditionError(
+        "cannot tell when {} was published, because gc has expired the revisions before {}; "
+        "nothing was changed; give --sort-by mtime, or a longer --keep to gc",
+        Quote(dated.entry->name), dated.published.last);
+  }
+
+ private:
+  const RetentionPolicy& policy_;
+  uint64_t last_old_revision_ = 0;
+  int64_t last_old_unix_seconds_ = 0;
+};
 
 }  // namespace
 
@@ -155,38 +114,38 @@ StatusOr<std::vector<std::string>> SelectOldEntries(const TreeReader& reader, co
                                                     const TreePath& directory_path,
                                                     const std::vector<Entry>& entries,
                                                     const RetentionPolicy& policy) {
+  const bool needs_history = policy.order == AgeOrder::kPublished;
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records,
+                          index.ListRevisions(needs_history ? UINT64_MAX : 1));
+  if (records.empty()) return DataLossError("the revision index lacks revision {}", head.revision);
+  std::vector<RevisionRange> ranges(entries.size());
+  if (needs_history) {
+    ZENITH_ASSIGN_OR_RETURN(ranges,
+                            FindPublishRevisions(reader, index, records, directory_path, entries));
+  }
   std::vector<DatedEntry> sorted;
   sorted.reserve(entries.size());
-  for (const Entry& entry : entries) {
-    sorted.push_back({&entry, 0, 0, entry.mtime.seconds, entry.mtime.seconds});
-  }
-  if (policy.order == AgeOrder::kPublished) {
-    ZENITH_RETURN_IF_ERROR(LoadPublishTimes(reader, head, directory_path, sorted));
-  }
-  std::ranges::sort(sorted, HasLowerName);
+  for (const Entry& entry : entries) sorted.push_back({&entry, ranges[sorted.size()]});
+  std::ranges::stable_sort(sorted, HasLowerName);
   if (policy.order != AgeOrder::kName) {
     std::ranges::stable_sort(sorted, {}, [](const DatedEntry& dated) {
-      return std::pair(dated.max_revision, dated.entry->mtime);
+      return std::pair(dated.published.last, dated.entry->mtime);
     });
   }
   const auto kept = std::span(sorted).last(std::min(policy.kept_count.value_or(0), sorted.size()));
-  const int64_t min_kept_seconds = policy.min_kept_unix_seconds.value_or(INT64_MAX);
   uint64_t min_kept_revision = UINT64_MAX;
   for (const DatedEntry& dated : kept) {
-    min_kept_revision = std::min(min_kept_revision, dated.min_revision);
+    min_kept_revision = std::min(min_kept_revision, dated.published.first);
   }
+  const AgeLimit age_limit(policy, records);
   std::vector<std::string> names;
   for (const DatedEntry& dated : std::span(sorted).first(sorted.size() - kept.size())) {
-    if (dated.min_unix_seconds > min_kept_seconds) continue;
-    if (dated.max_unix_seconds > min_kept_seconds) {
-      return FailedPreconditionError(
-          "cannot tell when {} was published, because gc has expired the revisions before {}; "
-          "nothing was changed; give --sort-by mtime, or a longer --keep to gc",
-          Quote(dated.entry->name), dated.max_revision);
-    }
+    ZENITH_ASSIGN_OR_RETURN(const bool is_recent, age_limit.KeepsEntry(dated));
+    if (is_recent) continue;
     for (const DatedEntry& newer : kept) {
       ZENITH_RETURN_IF_ERROR(CheckOrder(dated, newer, policy.order));
-      if (policy.order != AgeOrder::kPublished || dated.max_revision < min_kept_revision) break;
+      if (!needs_history || dated.published.last < min_kept_revision) break;
     }
     names.push_back(dated.entry->name);
   }

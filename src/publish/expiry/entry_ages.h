@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "catalog/tree_reader.h"
 #include "format/manifest.h"
 
@@ -13,14 +14,15 @@ namespace zenith {
 enum class AgeOrder : uint8_t {
   kPublished,  // By the revision that last created or replaced the entry.
   kMtime,
-  kName,  // As by strverscmp(3). It gives no time.
+  kName,  // With numbers compared by value. It gives no time.
 };
 
 // An entry stays if either limit keeps it. At least one must be set.
 struct RetentionPolicy {
   AgeOrder order = AgeOrder::kPublished;
   std::optional<uint64_t> kept_count;
-  std::optional<int64_t> min_kept_unix_seconds;
+  std::optional<Duration> max_age;
+  uint64_t head_age_ms = 0;  // The origin's run time since the head. Only `max_age` needs it.
 };
 
 // Returns the names of those `entries`, children of `directory_path` in `head`, that `policy` does

@@ -80,14 +80,9 @@ class LinkedEntryFinder {
   Status CheckLink(const TreePath& path, const std::string& target) {
     std::vector<std::string> mentioned_names;
     const bool is_variant = HasVariable(target);
-    for (const std::string_view name : SplitText(target, '/')) {
-      AddMentionedName(name, mentioned_names);
-      if (!is_variant) continue;
-      // The first and last names of a default, as in $(NAME:-FIRST/LAST).
-      const size_t start = name.rfind(":-");
-      const std::string_view value =
-          start == std::string_view::npos ? name : name.substr(start + 2);
-      AddMentionedName(value.substr(0, value.find(')')), mentioned_names);
+    const std::string default_target = ExpandVariantTarget(target);
+    for (const std::string_view name : SplitText(default_target, '/')) {
+      if (unlinked_names_.contains(name)) mentioned_names.emplace_back(name);
     }
     // A variable may lead to the directory from anywhere.
     if (is_variant) {
@@ -100,11 +95,10 @@ class LinkedEntryFinder {
       KeepEntry(visited_path.back(), path);
       if (HasVariable(visited_path.back())) variant_path_ = path;
     };
-    return LinkResolver(reader_, root_, visit).ResolvePath(path).status();
-  }
-
-  void AddMentionedName(std::string_view name, std::vector<std::string>& names) const {
-    if (unlinked_names_.contains(name)) names.emplace_back(name);
+    ZENITH_RETURN_IF_ERROR(LinkResolver(reader_, root_, visit).ResolvePath(path).status());
+    return LinkResolver(reader_, root_, visit)
+        .ResolvePath(path, VariantDefaults::kExpanded)
+        .status();
   }
 
   void KeepEntry(const std::string& name, const TreePath& link_path) {

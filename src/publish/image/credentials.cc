@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -84,6 +85,41 @@ bool HasCredentialAssignment(std::string_view text) {
   });
 }
 
+std::vector<std::string> SplitName(std::string_view name) {
+  return absl::StrSplit(absl::AsciiStrToUpper(std::string(name)),
+                        absl::ByAnyChar("_-./:= 0123456789"));
+}
+
+bool IsChecksumName(std::string_view name) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"CHECKSUM", "COMMIT", "DIGEST", "FINGERPRINT", "GIT", "GPG", "HASH", "ID", "MD", "REF",
+       "REV", "REVISION", "SHA", "SHASUM", "SUM", "UUID", "VCS", "VERSION"});
+  return std::ranges::any_of(
+      SplitName(name), [&](std::string_view word) { return std::ranges::count(kWords, word) > 0; });
+}
+
+// A name such as RunIISummer20UL18MiniAODv2 consists largely of words: three or more letters with
+// a vowel, of which only the first may be a capital.
+bool IsRandomText(std::string_view text) {
+  constexpr size_t kMinLength = 20;
+  size_t word_letter_count = 0;
+  for (size_t start = 0, end = 0; start < text.size(); start = end) {
+    end = start + 1;
+    const auto continues_run =
+        absl::ascii_isdigit(text[start]) ? absl::ascii_isdigit : absl::ascii_islower;
+    if (!absl::ascii_isalnum(text[start])) continue;
+    while (end < text.size() && continues_run(text[end])) ++end;
+    const std::string_view run = text.substr(start, end - start);
+    if (run.size() >= 3 && run.find_first_of("aeiouAEIOU") != std::string_view::npos)
+      word_letter_count += run.size();
+  }
+  const auto separator_count =
+      static_cast<size_t>(std::ranges::count_if(text, std::not_fn(absl::ascii_isalnum)));
+  return text.size() >= kMinLength && std::ranges::any_of(text, absl::ascii_isupper) &&
+         std::ranges::any_of(text, absl::ascii_islower) && 8 * separator_count <= text.size() &&
+         5 * word_letter_count <= 2 * text.size();
+}
+
 }  // namespace
 
 bool IsCredentialName(std::string_view name) {
@@ -95,12 +131,24 @@ bool IsCredentialName(std::string_view name) {
       {"ACCESSKEY", "APIKEY", "CREDENTIAL", "CREDENTIALS", "PASSPHRASE", "PASSWD", "PASSWORD",
        "PRIVATEKEY", "SECRET", "SECRETKEY", "SECRETS", "TOKEN"});
   if (std::ranges::count(kPublicNames, name) > 0) return false;
-  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToUpper(std::string(name)),
-                                                        absl::ByAnyChar("_-./:= 0123456789"));
-  return std::ranges::any_of(words, [&](std::string_view word) {
+  return std::ranges::any_of(SplitName(name), [&](std::string_view word) {
     return std::ranges::count(kWords, word) > 0 ||
            std::ranges::any_of(kWordSuffixes, [&](auto suffix) { return word.ends_with(suffix); });
   });
+}
+
+bool MayBeGeneratedToken(std::string_view name, std::string_view value) {
+  constexpr size_t kMinHexadecimalLength = 32;
+  if (value.size() >= kMinHexadecimalLength && std::ranges::all_of(value, absl::ascii_isxdigit)) {
+    return !IsChecksumName(name);
+  }
+  // Base64 has the characters +, /, - and _, which also separate a token from its prefix.
+  const auto has_random_word = [&](const char* separators) {
+    const std::vector<std::string> words =
+        absl::StrSplit(std::string(value), absl::ByAnyChar(separators));
+    return std::ranges::any_of(words, IsRandomText);
+  };
+  return has_random_word(" \t\n\"'=:,;&?.@") || has_random_word(" \t\n\"'=:,;&?.@+/-_");
 }
 
 bool HasCredentialSyntax(std::string_view text) {

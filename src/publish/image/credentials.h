@@ -12,4 +12,8 @@ bool IsCredentialName(std::string_view name);
 // information of a URL, or an assignment to a credential name, as in --password=VALUE.
 bool HasCredentialSyntax(std::string_view text);
 
+// True if `value` may be a generated token: it has random letters of both cases and digits, or it
+// is a long hexadecimal number, and `name` does not declare a checksum or an identifier.
+bool MayBeGeneratedToken(std::string_view name, std::string_view value);
+
 }  // namespace zenith

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
+#include <utility>
 
 #include "base/bounded_json.h"
 #include "base/process.h"
@@ -22,6 +23,7 @@ constexpr std::string_view kScheme = "docker://";
 constexpr std::string_view kDirectoryPrefix = "zenith-pull-";
 // A younger directory may not have been locked yet.
 constexpr int kMinAbandonedSeconds = 60;
+constexpr int kMaxDownloadCount = 3;
 constexpr uint64_t kMaxOutputBytes = 16 * kMiB;
 
 // Returns the standard output of skopeo. Its errors go to standard error.
@@ -79,11 +81,10 @@ StatusOr<std::unique_ptr<RegistryImage>> RegistryImage::Resolve(const std::strin
   const std::string name = reference.substr(0, reference.find_first_of(":@", reference.rfind('/')));
   // skopeo refuses NAME:TAG@DIGEST, in which the digest decides.
   const size_t at_sign = reference.find('@', name.size());
-  ZENITH_ASSIGN_OR_RETURN(
-      const std::string digest,
-      FetchDigest(at_sign == std::string::npos ? reference : name + reference.substr(at_sign)));
   std::unique_ptr<RegistryImage> image(new RegistryImage());
-  image->pinned_reference_ = name + "@" + digest;  // The tag may move before the download.
+  image->name_ = name;
+  image->reference_ = at_sign == std::string::npos ? reference : name + reference.substr(at_sign);
+  ZENITH_ASSIGN_OR_RETURN(image->digest_, FetchDigest(image->reference_));
   Platform parsed = Platform::Parse(platform.empty() ? "linux" : platform);
   if (parsed.architecture.empty()) parsed.architecture = GetHostArchitecture();
   image->platform_ = parsed.ToString();
@@ -96,7 +97,7 @@ RegistryImage::~RegistryImage() {
 }
 
 std::string RegistryImage::FormatProvenance() const {
-  return fmt::format("{} {}\n", pinned_reference_, platform_);
+  return fmt::format("{}@{} {}\n", name_, digest_, platform_);
 }
 
 StatusOr<std::string> RegistryImage::DownloadLayout() {
@@ -112,13 +113,24 @@ StatusOr<std::string> RegistryImage::DownloadLayout() {
   directory_ = std::move(directory);
   ZENITH_ASSIGN_OR_RETURN(lock_, LockFile(directory_ + "/lock"));
   const Platform platform = Platform::Parse(platform_);
-  ZENITH_RETURN_IF_ERROR(
-      RunSkopeo({"copy", "--quiet", "--remove-signatures", "--retry-times=3",
-                 "--override-os=" + platform.os, "--override-arch=" + platform.architecture,
-                 "--override-variant=" + platform.variant, pinned_reference_,
-                 "oci:" + directory_ + "/layout:image"})
-          .status());
-  return directory_ + "/layout";
+  // Signature policies and mirrors depend on the tag, so the copy must not name the digest instead.
+  for (int count = 0; count < kMaxDownloadCount; ++count) {
+    std::error_code error;
+    std::filesystem::remove_all(directory_ + "/layout", error);
+    if (error) return ErrnoError(error.value(), fmt::format("cannot empty {}", Quote(directory_)));
+    ZENITH_RETURN_IF_ERROR(
+        RunSkopeo({"copy", "--quiet", "--remove-signatures", "--retry-times=3",
+                   "--override-os=" + platform.os, "--override-arch=" + platform.architecture,
+                   "--override-variant=" + platform.variant, reference_,
+                   "oci:" + directory_ + "/layout:image"})
+            .status());
+    ZENITH_ASSIGN_OR_RETURN(const std::string digest, FetchDigest(reference_));
+    if (std::exchange(digest_, digest) == digest) return directory_ + "/layout";
+  }
+  return UnavailableError(
+      "{} got another digest during each of {} downloads; nothing was changed; name a digest "
+      "instead of the tag",
+      Quote(reference_), kMaxDownloadCount);
 }
 
 }  // namespace zenith

@@ -24,13 +24,16 @@ class RegistryImage {
 
   // Returns the line "docker://NAME@DIGEST PLATFORM".
   std::string FormatProvenance() const;
-  // Returns the path of an OCI layout of that digest, which lasts as long as this object.
+  // Returns the path of an OCI layout of the image, which lasts as long as this object. If its tag
+  // has moved, that is the new image, and FormatProvenance changes.
   StatusOr<std::string> DownloadLayout();
 
  private:
   RegistryImage() = default;
 
-  std::string pinned_reference_;
+  std::string name_;       // As in "docker://NAME".
+  std::string reference_;  // With the user's tag or digest.
+  std::string digest_;
   std::string platform_;
   std::string directory_;
   FileDescriptor lock_;

@@ -135,8 +135,11 @@ class SettingFilter {
       omitted_names_.insert(name);
       return true;
     }
+    const auto is_suspect = [&](const std::string& value) {
+      return HasCredentialSyntax(value) || MayBeGeneratedToken(name, value);
+    };
     if (std::ranges::count(choices_.kept_names, name) == 0 &&
-        (IsCredentialName(name) || std::ranges::any_of(values, HasCredentialSyntax))) {
+        (IsCredentialName(name) || std::ranges::any_of(values, is_suspect))) {
       suspect_names_.insert(name);
     }
     return false;

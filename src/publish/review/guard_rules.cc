@@ -32,6 +32,7 @@ constexpr auto kRules = std::to_array<NamedRule>({
     {kIncompleteArchive, "incomplete-archive"},
     {kWhiteoutFile, "whiteout-file"},
     {kPrivateTop, "private-top"},
+    {kUnknownAcl, "unknown-acl"},
     {kPurgedContent, "purged-content"},
     {kUnsupportedEntry, "unsupported-entry"},
     {kDiscardWork, "discard-work"},

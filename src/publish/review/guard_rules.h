@@ -24,6 +24,7 @@ enum class GuardRule : uint8_t {
   kIncompleteArchive,
   kWhiteoutFile,
   kPrivateTop,
+  kUnknownAcl,
   kPurgedContent,
   kUnsupportedEntry,
   kDiscardWork,

@@ -221,7 +221,8 @@ class BrokenLinkFinder {
   }
 
   bool HasRemovedName(const TreePath& path, const Entry& link) const {
-    return std::ranges::any_of(SplitText(link.symlink_target, '/'), [&](std::string_view name) {
+    const std::string target = ExpandVariantTarget(link.symlink_target);
+    return std::ranges::any_of(SplitText(target, '/'), [&](std::string_view name) {
       const auto found = removal_scopes_.find(name);
       return found != removal_scopes_.end() &&
              std::ranges::any_of(
@@ -287,11 +288,21 @@ class BrokenLinkFinder {
   }
 
   Status CheckLink(const TreePath& path, const Entry& link, Scope scope) {
-    ZENITH_ASSIGN_OR_RETURN(const LinkTarget after,
-                            LinkResolver(change_.reader, change_.after).ResolvePath(path));
+    ZENITH_RETURN_IF_ERROR(CheckTarget(path, link, scope, VariantDefaults::kIgnored));
+    // A new link may have a default that leads nowhere, but no change may break an intact one.
+    if (scope == Scope::kWritten || !HasVariable(link.symlink_target)) return OkStatus();
+    return CheckTarget(path, link, scope, VariantDefaults::kExpanded);
+  }
+
+  Status CheckTarget(const TreePath& path, const Entry& link, Scope scope,
+                     VariantDefaults defaults) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const LinkTarget after,
+        LinkResolver(change_.reader, change_.after).ResolvePath(path, defaults));
     if (description_ || after >= LinkTarget::kFile) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(const LinkTarget before,
-                            LinkResolver(change_.reader, change_.before).ResolvePath(path));
+    ZENITH_ASSIGN_OR_RETURN(
+        const LinkTarget before,
+        LinkResolver(change_.reader, change_.before).ResolvePath(path, defaults));
     const bool was_intact =
         before >= (scope == Scope::kBelow ? LinkTarget::kDirectory : LinkTarget::kFile);
     if (was_intact || (scope == Scope::kWritten && after == LinkTarget::kNothing)) {

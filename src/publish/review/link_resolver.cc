@@ -29,9 +29,12 @@ StatusOr<LinkTarget> LinkResolver::WalkNames(std::vector<std::string> names) {
       continue;
     }
     if (++symlink_count_ > kMaxSymlinkCount) return LinkTarget::kNothing;
-    const std::vector<std::string_view> components = SplitText(child->symlink_target, '/');
+    const std::string target = defaults_ == VariantDefaults::kExpanded
+                                   ? ExpandVariantTarget(child->symlink_target)
+                                   : child->symlink_target;
+    const std::vector<std::string_view> components = SplitText(target, '/');
     names.insert(names.end(), components.rbegin(), components.rend());
-    if (child->symlink_target.starts_with('/')) {
+    if (target.starts_with('/')) {
       return WalkAbsoluteTarget(std::move(names), components.size(),
                                 ancestors.size() > 1 && !visit_ ? ancestors[1]->name : "");
     }

@@ -5,10 +5,14 @@
 #include <vector>
 
 #include "catalog/tree_reader.h"
+#include "format/variant_target.h"
 
 namespace zenith {
 
 enum class LinkTarget { kNothing, kOutsideRepository, kFile, kDirectory };
+
+// The resolution ends at the first variable that is not expanded.
+enum class VariantDefaults { kIgnored, kExpanded };
 
 // Follows the symlinks of one path in one tree, as a mount would.
 class LinkResolver {
@@ -21,7 +25,9 @@ class LinkResolver {
       : reader_(reader), root_(std::move(root)), visit_(std::move(visit)) {}
 
   // A directory without any file counts as kNothing.
-  StatusOr<LinkTarget> ResolvePath(const TreePath& path) {
+  StatusOr<LinkTarget> ResolvePath(const TreePath& path,
+                                   VariantDefaults defaults = VariantDefaults::kIgnored) {
+    defaults_ = defaults;
     return WalkNames({path.rbegin(), path.rend()});
   }
 
@@ -37,10 +43,8 @@ class LinkResolver {
   const TreeReader& reader_;
   const EntryPtr root_;
   const PathVisitor visit_;
+  VariantDefaults defaults_ = VariantDefaults::kIgnored;
   int symlink_count_ = 0;
 };
-
-// True if `text`, a symlink's target or a part of it, refers to a variable of the mount.
-inline bool HasVariable(std::string_view text) { return text.find("$(") != std::string_view::npos; }
 
 }  // namespace zenith

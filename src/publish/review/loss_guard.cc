@@ -59,8 +59,12 @@ StatusOr<std::string> DescribeWideRollback(const RuleInput& input) {
 // The rules above cover a directory that is emptied or gets another type.
 StatusOr<std::string> DescribeLostSubdirectories(const RuleInput& input) {
   const bool is_covered = input.IsRemoval() || input.is_emptied || input.ChangesType();
-  return !is_covered && input.loses_most_subdirectories ? "would lose most of its subdirectories"
-                                                        : "";
+  if (is_covered) return "";
+  if (input.loses_most_subdirectories) return "would lose most of its subdirectories";
+  ZENITH_ASSIGN_OR_RETURN(const auto suffix, FindDirectoryThatLosesReleases(input.target));
+  if (!suffix) return "";
+  return fmt::format("would lose most of the releases in {}",
+                     Quote(FormatTreePath(JoinTreePaths(input.operation.path, *suffix))));
 }
 
 StatusOr<std::string> DescribePipeRemoval(const RuleInput& input) {

@@ -98,4 +98,28 @@ StatusOr<PathDifference> ComputePathDifference(const TreeChange& target, const O
   return difference;
 }
 
+StatusOr<std::optional<TreePath>> FindDirectoryThatLosesReleases(const TreeChange& target) {
+  std::optional<TreePath> found_path;
+  const auto visit = [&](const TreePath& path, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
+    if (found_path || !IsDirectory(before) || !IsDirectory(after)) return false;
+    ZENITH_ASSIGN_OR_RETURN(const auto old_parts,
+                            CountSubdirectories(target.reader, std::make_shared<Entry>(*before)));
+    if (old_parts.IsOneInstallation()) return false;
+    if (path.empty() || old_parts.count < 2) return old_parts.count > 0;
+    ZENITH_ASSIGN_OR_RETURN(const auto new_parts,
+                            CountSubdirectories(target.reader, std::make_shared<Entry>(*after)));
+    if (!IsMajorLoss(old_parts.count - std::min(old_parts.count, new_parts.count), old_parts.count,
+                     /*is_root=*/false)) {
+      return true;
+    }
+    ZENITH_ASSIGN_OR_RETURN(const bool holds_releases,
+                            StartsWithInstallation(target.reader, old_parts.first));
+    if (holds_releases) found_path = path;
+    return true;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(target.reader, target.before.get(), target.after.get(), visit));
+  return found_path;
+}
+
 }  // namespace zenith

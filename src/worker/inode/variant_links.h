@@ -15,8 +15,7 @@ struct VariantLinks {
   // Parses NAME=VALUE, and enables the expansion.
   Status SetVariable(std::string_view assignment);
 
-  // A reference to an unset variable without a default stays, so that the link dangles instead of
-  // leading elsewhere. So does the whole target if the result would be empty or too long.
+  // See ExpandVariantTarget.
   std::string ExpandTarget(std::string_view target) const;
   // Returns null unless `entry` is a symlink whose target the expansion may change.
   EntryPtr ExpandEntry(const Entry& entry) const;

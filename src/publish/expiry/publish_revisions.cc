@@ -1,0 +1,164 @@
+#include "publish/expiry/publish_revisions.h"
+
+#include <algorithm>
+#include <set>
+
+#include "catalog/directory_history.h"
+#include "catalog/tree_diff.h"
+
+namespace zenith {
+namespace {
+
+// An entry whose revision the search has not found yet.
+struct UndatedEntry {
+  TreePath path;
+  RevisionRange* range;
+  uint64_t restored_revision = UINT64_MAX;  // A rollback has undone the entry's changes after it.
+};
+
+bool MayChangeDirectory(const OperationLog& log, const TreePath& directory_path) {
+  return !log.is_complete ||
+         std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
+           return (operation.ReplacesPath() || operation.EditsBelowPath()) &&
+                  (HasPathPrefix(operation.path, directory_path) ||
+                   HasPathPrefix(directory_path, operation.path));
+         });
+}
+
+// Ignores modes, owners, mtimes, attributes and hard links.
+StatusOr<bool> HaveDifferentData(const TreeReader& reader, const Entry& before,
+                                 const Entry& after) {
+  bool is_different = false;
+  const auto visit = [&](const TreePath& /*path*/, const Entry* left, const Entry* right) {
+    is_different |= left == nullptr || right == nullptr || left->type != right->type ||
+                    left->content_hash != right->content_hash ||
+                    left->symlink_target != right->symlink_target;
+    return !is_different;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, visit));
+  return is_different;
+}
+
+bool ReplacesExactPath(const OperationLog& log, const TreePath& path) {
+  return std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
+    return operation.ReplacesPath() && operation.path == path;
+  });
+}
+
+// Whether the revision with `log` has created the entry at `path` or replaced it by another.
+StatusOr<bool> IsRenewed(const TreeReader& reader, const OperationLog& log, const TreePath& path,
+                         const Entry* before, const Entry* after) {
+  if (before == nullptr || after == nullptr || before->type != after->type ||
+      ReplacesExactPath(log, path))
+    return true;
+  const bool is_parent_replaced =
+      std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
+        return operation.ReplacesPath() && HasPathPrefix(path, operation.path);
+      });
+  if (!is_parent_replaced && !after->is_file()) return false;
+  return HaveDifferentData(reader, *before, *after);
+}
+
+// Returns the revision from which a rollback in `log` has restored `path`, if there is one.
+std::optional<uint64_t> FindRestoredRevision(const OperationLog& log, const TreePath& path) {
+  for (const RecordedOperation& operation : log.operations) {
+    if (operation.type == Operation::Type::kCopy && operation.source_path == operation.path &&
+        operation.number && HasPathPrefix(path, operation.path)) {
+      return operation.number;
+    }
+  }
+  return std::nullopt;
+}
+
+StatusOr<EntryPtr> LoadEntry(const TreeReader& reader, const RevisionRecord& record,
+                             const TreePath& path) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr root, reader.LoadRoot(record.root));
+  return reader.LookUpPath(std::move(root), path);
+}
+
+// gc spares an old revision only for a tag, so it has expired nothing after the first revision that
+// has never had one. Later gaps are numbers that a recovery has skipped.
+StatusOr<uint64_t> FindFirstUntaggedRevision(const RevisionIndex& index,
+                                             std::span<const RevisionRecord> records) {
+  ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
+  std::set<uint64_t> tagged_revisions;
+  for (const auto& [name, revision] : tags) tagged_revisions.insert(revision);
+  for (const RevisionRecord& record : records) {
+    if (record.untagged_by == 0 && !tagged_revisions.contains(record.revision))
+      return record.revision;
+  }
+  return UINT64_MAX;
+}
+
+// Follows a rollback in `log`. Returns whether `record` is part of the history of `entry`.
+StatusOr<bool> FollowRollback(std::span<const RevisionRecord> records, const RevisionRecord& record,
+                              const OperationLog& log, UndatedEntry& entry) {
+  if (record.revision > entry.restored_revision) return false;
+  const std::optional<uint64_t> revision = FindRestoredRevision(log, entry.path);
+  if (!revision) return true;
+  if (*revision > records.front().revision &&
+      !std::ranges::binary_search(records, *revision, {}, &RevisionRecord::revision)) {
+    return FailedPreconditionError(
+        "cannot tell when {} was published, because gc has expired revision {}, from which a "
+        "rollback restored it; nothing was changed; give --sort-by name or --sort-by mtime",
+        Quote(entry.path.back()), *revision);
+  }
+  entry.restored_revision = *revision;
+  return false;
+}
+
+}  // namespace
+
+// Goes back through the revisions, and reads only the trees of those that concern the directory.
+StatusOr<std::vector<RevisionRange>> FindPublishRevisions(const TreeReader& reader,
+                                                          const RevisionIndex& index,
+                                                          std::span<const RevisionRecord> records,
+                                                          const TreePath& directory_path,
+                                                          std::span<const Entry> entries) {
+  std::vector<RevisionRange> ranges(entries.size(), {0, records.front().revision});
+  std::vector<UndatedEntry> undated;
+  undated.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    undated.push_back({JoinTreePaths(directory_path, {&entry.name, 1}), &ranges[undated.size()]});
+  }
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t first_untagged_revision,
+                          FindFirstUntaggedRevision(index, records));
+  for (size_t position = records.size() - 1; position > 0 && !undated.empty(); --position) {
+    const RevisionRecord& previous = records[position - 1];
+    const RevisionRecord& record = records[position];
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(record));
+    bool has_gap = false;
+    if (previous.revision < first_untagged_revision) {
+      ZENITH_ASSIGN_OR_RETURN(
+          has_gap, MayFollowExpiredRevisions(index, previous.revision, records.subspan(position)));
+    }
+    if (!has_gap && !MayChangeDirectory(log, directory_path)) continue;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr before, LoadEntry(reader, previous, directory_path));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr after, LoadEntry(reader, record, directory_path));
+    for (UndatedEntry& entry : std::exchange(undated, {})) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_in_history,
+                              FollowRollback(records, record, log, entry));
+      if (!is_in_history) {
+        undated.push_back(std::move(entry));
+        continue;
+      }
+      // Equal trees do not show that nothing happened between them: an expired revision may have
+      // published the same entry again, or restored one of any age.
+      bool is_renewed = ReplacesExactPath(log, entry.path);
+      if (!has_gap) {
+        const std::span name(&entry.path.back(), 1);
+        ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader.LookUpPath(before, name));
+        ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, name));
+        ZENITH_ASSIGN_OR_RETURN(
+            is_renewed, IsRenewed(reader, log, entry.path, old_child.get(), new_child.get()));
+      }
+      if (is_renewed || has_gap || !log.is_complete)
+        entry.range->last = std::max(entry.range->last, record.revision);
+      if (is_renewed) entry.range->first = record.revision;
+      if (!is_renewed && !has_gap) undated.push_back(std::move(entry));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace zenith
