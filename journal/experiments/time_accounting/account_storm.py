@@ -8,6 +8,7 @@ import collections
 import gzip
 import json
 import math
+import operator
 import statistics
 import sys
 from pathlib import Path
@@ -109,7 +110,7 @@ def main() -> None:
             for worker in storm["workers"]
             if not worker["is_victim"] and not worker["error"] and worker["sender"] in samples
         ),
-        key=lambda worker: worker["start_s"],
+        key=operator.itemgetter("start_s"),
     )
     print(
         f"{name}: {len(workers)} of {storm['worker_count']} jobs succeeded; compressed MB by"
