@@ -1,6 +1,7 @@
 #include "store/disk_cache.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <utility>
 
@@ -35,30 +36,11 @@ class SegmentedCache final : public DiskCache {
     if (options_.is_read_only)
       return FailedPreconditionError("cache {} is read-only", options_.directory);
     const MutexLock write_lock(write_mutex_);
-    log_.LoadChanges();
-    const uint64_t max_write_bytes = log_.GetMaxSegmentBytes();
-    const bool is_direct = mode == CacheWriteMode::kDirect && options_.allows_direct_writes;
-    CacheAppend append{.is_direct = is_direct};
-    absl::flat_hash_set<CacheKey> new_keys;
-    Status status;
-    for (const CacheEntry& entry : entries) {
-      const CacheKey key = MakeKey(entry.hash);
-      const std::optional<CacheLocation> existing = index_.Find(key);
-      if (!existing && entry.is_optional && !index_.AdmitEntry(key, entry.bytes.size())) continue;
-      if ((existing && CanKeepCopy(key, *existing, entry.bytes)) || !new_keys.insert(key).second)
-        continue;
-      index_.CountWrite(entry.bytes.size(), /*is_copy=*/existing.has_value());
-      if (append.size + entry.bytes.size() > max_write_bytes ||
-          append.records.size() > options_.max_entries / 16) {
-        status.Update(log_.Store(std::exchange(append, {.is_direct = is_direct})));
-      }
-      append.AddEntry(key, entry.bytes);
-    }
-    status.Update(log_.Store(append));
-    return status;
+    return StoreEntries(entries, mode);
   }
 
   std::optional<std::string> Get(const Hash& hash) override {
+    const uint64_t erasure_count = erasure_count_;
     const CacheKey key = MakeKey(hash);
     const std::optional<CacheLocation> location = index_.Find(key);
     if (!location) return std::nullopt;
@@ -67,7 +49,11 @@ class SegmentedCache final : public DiskCache {
     const bool is_intact = bytes && options_.is_intact(hash, *bytes);
     index_.RecordVerification(key, *location, is_intact);
     if (!is_intact) return std::nullopt;
-    if (location->is_near_eviction) Put(hash, *bytes).IgnoreError();
+    if (location->is_near_eviction && !options_.is_read_only) {
+      const MutexLock write_lock(write_mutex_);
+      if (erasure_count == erasure_count_)
+        StoreEntries({{{hash, *bytes}}}, CacheWriteMode::kBuffered).IgnoreError();
+    }
     return bytes;
   }
 
@@ -79,6 +65,7 @@ class SegmentedCache final : public DiskCache {
   }
 
   uint64_t Renew(const Hash& hash) override {
+    const uint64_t erasure_count = erasure_count_;
     const CacheKey key = MakeKey(hash);
     const std::optional<CacheLocation> location = index_.Find(key);
     if (options_.is_read_only || !location || !location->is_in_older_half) return 0;
@@ -88,6 +75,7 @@ class SegmentedCache final : public DiskCache {
     CacheAppend append;
     append.AddEntry(key, *bytes);
     const MutexLock write_lock(write_mutex_);
+    if (erasure_count != erasure_count_) return 0;
     log_.LoadChanges();
     // Another process may have copied it meanwhile.
     if (const auto current = index_.Find(key); current && !current->is_in_older_half) return 0;
@@ -131,14 +119,16 @@ class SegmentedCache final : public DiskCache {
   Status EraseIf(const std::function<bool(HashPrefix)>& should_erase) override {
     if (options_.is_shared) return DiskCache::EraseIf(should_erase);
     std::vector<CacheSegmentPtr> segments;
+    Status status;
     {
       const MutexLock write_lock(write_mutex_);
       index_.EraseIf(should_erase);
+      ++erasure_count_;
+      status = log_.RemoveUnindexedFiles();
       segments = index_.ListNewestSegments();
     }
     // `index_` has only the newest copy of an entry. Appends continue between two segments, and may
     // add to `index_` what is then overwritten.
-    Status status;
     std::ranges::reverse(segments);
     for (CacheSegmentPtr& segment : segments) {
       const MutexLock write_lock(write_mutex_);
@@ -192,6 +182,31 @@ class SegmentedCache final : public DiskCache {
   DiskCacheStatistics GetStatistics() const override { return index_.GetStatistics(); }
 
  private:
+  Status StoreEntries(std::span<const CacheEntry> entries, CacheWriteMode mode)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
+    log_.LoadChanges();
+    const uint64_t max_write_bytes = log_.GetMaxSegmentBytes();
+    const bool is_direct = mode == CacheWriteMode::kDirect && options_.allows_direct_writes;
+    CacheAppend append{.is_direct = is_direct};
+    absl::flat_hash_set<CacheKey> new_keys;
+    Status status;
+    for (const CacheEntry& entry : entries) {
+      const CacheKey key = MakeKey(entry.hash);
+      const std::optional<CacheLocation> existing = index_.Find(key);
+      if (!existing && entry.is_optional && !index_.AdmitEntry(key, entry.bytes.size())) continue;
+      if ((existing && CanKeepCopy(key, *existing, entry.bytes)) || !new_keys.insert(key).second)
+        continue;
+      index_.CountWrite(entry.bytes.size(), /*is_copy=*/existing.has_value());
+      if (append.size + entry.bytes.size() > max_write_bytes ||
+          append.records.size() > options_.max_entries / 16) {
+        status.Update(log_.Store(std::exchange(append, {.is_direct = is_direct})));
+      }
+      append.AddEntry(key, entry.bytes);
+    }
+    status.Update(log_.Store(append));
+    return status;
+  }
+
   // Returns true if the entry `key` with `bytes` need not be stored beside its copy at `location`.
   bool CanKeepCopy(const CacheKey& key, const CacheLocation& location, std::string_view bytes) {
     if (location.is_near_eviction) return false;
@@ -211,6 +226,8 @@ class SegmentedCache final : public DiskCache {
 
   const DiskCacheOptions options_;
   DiskCacheIndex index_;
+  // The calls of EraseIf. A read that began before one does not copy its entry to a new segment.
+  std::atomic<uint64_t> erasure_count_ = 0;
   Mutex write_mutex_;  // Serializes appends, as the kernel would for one file.
   DiskCacheLog log_ ABSL_GUARDED_BY(write_mutex_){options_, index_};
 };

@@ -135,7 +135,7 @@ class DiskCache {
   }
 
   // Drops the entries that `should_erase` accepts, and durably overwrites every copy of them in the
-  // segment files.
+  // segment files. Fails if a file remains that may hold one, such as on a read-only disk.
   virtual absl::Status EraseIf(const std::function<bool(HashPrefix)>& /*should_erase*/) {
     return absl::UnimplementedError("this cache cannot erase entries");
   }

@@ -139,6 +139,29 @@ void DiskCacheLog::CheckFiles(std::span<const CacheSegmentPtr> segments,
   EnforceCapacity();
 }
 
+Status DiskCacheLog::RemoveUnindexedFiles() {
+  FileSystem& file_system = *options_.file_system;
+  const auto list_names = [&]() -> StatusOr<std::set<std::string>> {
+    const auto names = file_system.ListDirectory(options_.directory);
+    if (absl::IsNotFound(names.status())) return std::set<std::string>();
+    ZENITH_RETURN_IF_ERROR(names.status());
+    return std::set(names->begin(), names->end());
+  };
+  ZENITH_ASSIGN_OR_RETURN(std::set<std::string> names, list_names());
+  CheckFiles(index_.ListNewestSegments(), names);
+  for (const uint32_t number : CacheSegment::ParseNumbers(names)) {
+    if (index_.FindSegment(number) == nullptr)
+      CacheSegment(file_system, options_.directory, number).RemoveFiles();
+  }
+  ZENITH_ASSIGN_OR_RETURN(names, list_names());
+  for (const uint32_t number : CacheSegment::ParseNumbers(names)) {
+    if (index_.FindSegment(number) != nullptr) continue;
+    return FailedPreconditionError("cannot remove the evicted segment {} of cache {}", number,
+                                   options_.directory);
+  }
+  return names.empty() ? OkStatus() : file_system.SyncDirectory(options_.directory);
+}
+
 bool DiskCacheLog::DetectModification(CacheSegment& segment) {
   if (segment.HasExpectedAttributes()) return false;
   segment.RecordAttributes();

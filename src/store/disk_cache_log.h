@@ -28,6 +28,9 @@ class DiskCacheLog {
   bool HasChanges() const { return changes_.HasChanged(directory_lock_.descriptor()); }
   // Compares `segments` with `names`, a listing of the directory that began after they were opened.
   void CheckFiles(std::span<const CacheSegmentPtr> segments, const std::set<std::string>& names);
+  // Durably removes the segment files that the index lacks, such as those of a failed eviction.
+  // Not for a shared cache.
+  Status RemoveUnindexedFiles();
   // Returns true, and voids the segment's verifications, if another process has written to it.
   bool DetectModification(CacheSegment& segment);
   // See DiskCache::ShrinkIfUnused.

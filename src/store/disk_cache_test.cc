@@ -87,6 +87,39 @@ TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
   EXPECT_EQ(cache_->Get(MakeHash(3)), MakeContent(3));
 }
 
+TEST_F(DiskCacheTest, EraseFailsUntilTheFilesOfAnEvictedSegmentAreRemoved) {
+  file_system_.SetFaultHook([](std::string_view operation, const std::string& /*path*/) {
+    return operation == "remove" ? PermissionDeniedError("read-only file system") : OkStatus();
+  });
+  PutRange(0, 250);
+  ASSERT_FALSE(cache_->Contains(MakeHash(1)));
+  const auto is_purged = [&](HashPrefix prefix) { return prefix == GetHashPrefix(MakeHash(1)); };
+  EXPECT_FALSE(cache_->EraseIf(is_purged).ok());
+  file_system_.SetFaultHook(nullptr);
+  ASSERT_OK(cache_->EraseIf(is_purged));
+  EXPECT_FALSE(IsEntryOnDisk(file_system_, options_.directory, MakeHash(1)));
+  EXPECT_TRUE(cache_->Contains(MakeHash(249)));
+}
+
+TEST_F(DiskCacheTest, AReadThatOverlapsAnErasureDoesNotStoreItsEntryAgain) {
+  // The verification of an entry follows its read, and precedes its copy.
+  static std::function<void()> on_verification;
+  options_.is_intact = [](const Hash& /*key*/, std::string_view /*bytes*/) {
+    on_verification();
+    return true;
+  };
+  on_verification = [&] { EXPECT_OK(cache_->EraseIf([](HashPrefix) { return true; })); };
+  for (const bool is_renewal : {false, true}) {
+    cache_.reset();
+    fs::remove_all(options_.directory);
+    Reopen();
+    PutRange(0, is_renewal ? 130 : 190);
+    ASSERT_TRUE(cache_->Contains(MakeHash(1)));
+    is_renewal ? cache_->Renew(MakeHash(1)) : cache_->Get(MakeHash(1)).value_or("").size();
+    EXPECT_FALSE(IsEntryOnDisk(file_system_, options_.directory, MakeHash(1)));
+  }
+}
+
 TEST_F(DiskCacheTest, OffersOnlyResidentPagesForSendfile) {
   options_.checks_residency = true;
   Reopen();
