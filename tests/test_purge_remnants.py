@@ -224,6 +224,26 @@ def test_short_chunk_of_an_expired_file_is_purged(
     assert read_files(cluster.start_mount().path / "app") == KEPT_FILES
 
 
+@pytest.mark.parametrize("block_size", ["128K", "48K"])
+def test_short_start_fragment_of_an_expired_file_is_purged(cluster, tmp_path, block_size):
+    origin = cluster.start_origin()
+    generator, token, page_offset = random.Random(9), KEY[:40], 2 << 20
+    program = (generator.randbytes(300_000).ljust(page_offset + 3544, b"\0")
+               + generator.randbytes(100) + token + generator.randbytes(600_000))
+    kept_files = {"library": generator.randbytes(50_000), "data": generator.randbytes(2 << 20)}
+    profile = (f"zenith-profile 1\n0 50000 50000 library\n"
+               f"{page_offset} 4096 {len(program)} program\n")
+    source = write_tree(tmp_path / "release",
+                        {**kept_files, "program": program, ".zenith-profiles/job": profile})
+    cluster.publish(source, "app", "--block-size", block_size)
+    cluster.run_publisher_command("rm", "app/program")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert len(list_copies(origin.directory, token)) == 2
+    purge(cluster, "--content", source / "program")
+    assert_no_copies([origin], token)
+    assert kept_files.items() <= read_files(cluster.start_mount().path / "app").items()
+
+
 def test_repeated_purge_keeps_the_relocations_of_the_first(cluster, tmp_path):
     origin, source, pack = publish_secret(cluster, tmp_path)
     content = pack.read_bytes()

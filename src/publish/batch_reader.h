@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "catalog/tree_reader.h"
 #include "publish/batch.h"
 #include "publish/deltas/delta_finder.h"
@@ -18,7 +20,7 @@ class BatchReader {
         base_reader_(base_reader),
         key_detector_(key_detector),
         delta_finder_(delta_finder),
-        chunk_bytes_(chunk_bytes) {}
+        chunk_bytes_(std::bit_floor(chunk_bytes)) {}
 
   // Fails if a file holds a private key. Blocks until the preceding segment of a split file is
   // hashed, so calls must start in the order of the batches.
@@ -38,6 +40,7 @@ class BatchReader {
   const TreeReader& base_reader_;
   const PrivateKeyDetector& key_detector_;
   DeltaFinder& delta_finder_;
+  // A power of two, because a purge searches for the edges of the chunks of each possible size.
   const size_t chunk_bytes_;
 };
 

@@ -40,7 +40,8 @@ class Fingerprints {
 
 // Adds the windows of `content`, which starts at a multiple of kFingerprintBytes in its file, and
 // at one of the publisher's segments if it spans several. Shorter content gets windows of a power
-// of two. A window of one repeated byte is omitted.
+// of two. A window of one repeated byte is omitted. Each intersection of a page with a chunk holds
+// a window, unless it has less than 16 bytes or four different byte values.
 void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
 
 // Whether `bytes` contain one of the windows of at least `min_length` bytes at any offset.

@@ -21,6 +21,11 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
 using RangeReader = std::function<StatusOr<std::string>(uint64_t offset, uint64_t size)>;
 
+Status MakeSearchLimitError() {
+  return ResourceExhaustedError("one purge searches for at most {} of content; use --quick",
+                                FormatByteSize(kMaxFingerprintCount * kScanWindowBytes));
+}
+
 // `known_hash`, if set, spares reading a file that needs no fingerprints.
 Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Hash>& known_hash,
                   bool skips_scan, PurgeRequest& request) {
@@ -34,12 +39,8 @@ Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Ha
     if (bytes.size() != length + overlap) return DataLossError("the file has changed its size");
     hasher.Update(std::string_view(bytes).substr(overlap));
     if (!skips_scan) AddFingerprints(bytes, request.fingerprints);
-    size_t count = 0;
-    for (const auto& [window_length, hashes] : request.fingerprints.hashes())
-      count += hashes.size();
-    if (count > kMaxFingerprintCount) {
-      return ResourceExhaustedError("one purge searches for at most {} of content; use --quick",
-                                    FormatByteSize(kMaxFingerprintCount * kScanWindowBytes));
+    for (const auto& [window_length, hashes] : request.fingerprints.hashes()) {
+      if (hashes.size() > kMaxFingerprintCount) return MakeSearchLimitError();
     }
   }
   request.content_hashes.insert(known_hash.value_or(hasher.Finish()));
@@ -122,6 +123,7 @@ StatusOr<PurgeRequest> MakePurgeRequest(OriginClient& origin, const PurgeSelecti
     ZENITH_RETURN_IF_ERROR(
         AddContext(AddLocalFile(path, selection.skips_scan, request), Quote(path)));
   }
+  if (EncodePurgeRequest(request).size() > kMaxPurgeMessageBytes) return MakeSearchLimitError();
   return request;
 }
 

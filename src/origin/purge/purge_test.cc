@@ -305,6 +305,39 @@ TEST(TreeRewriterTest, RewritesATreeOfAnyDepth) {
   EXPECT_EQ(result.shard.value().catalog, catalog);
 }
 
+TEST(ContentScannerTest, FindsTheFirstAndLastPageOfEachChunkOfEachSize) {
+  std::mt19937 random(1);
+  std::string content(4 * kMiB, '\0');
+  for (char& byte : content) byte = static_cast<char>(random());
+  content.replace(100'000, 200'000, 200'000, '\0');
+  content.replace(300'100, 8000, 8000, '\0');
+  Fingerprints fingerprints;
+  AddFingerprints(content, fingerprints);
+  for (size_t chunk_bytes = 4 * kKiB; chunk_bytes <= kMaxBlockContentBytes / 2; chunk_bytes *= 2) {
+    std::set<size_t> offsets = {0};
+    for (const Chunk& chunk : SplitIntoChunks(content, chunk_bytes))
+      offsets.insert(*offsets.rbegin() + chunk.size);
+    for (size_t offset = 0; offset < content.size(); offset += kFingerprintBytes)
+      offsets.insert(offset);
+    for (auto next = offsets.begin(); *next < content.size(); ++next) {
+      const std::string fragment = content.substr(*next, *std::next(next) - *next);
+      if (fragment.size() < 16 || std::set(fragment.begin(), fragment.end()).size() < 8) continue;
+      EXPECT_TRUE(ContainsFingerprint(fragment, fingerprints)) << chunk_bytes << " " << *next;
+    }
+  }
+}
+
+TEST(ContentScannerTest, FindsAWindowAtEachOffset) {
+  const std::string content = GenerateRandomBytes(kScanWindowBytes);
+  Fingerprints fingerprints;
+  AddFingerprints(content, fingerprints);
+  for (size_t offset = 0; offset < 40'000; offset += offset % 4096 < 2 ? 1 : 4093) {
+    EXPECT_TRUE(ContainsWindow(std::string(offset, 'x') + content, fingerprints)) << offset;
+    EXPECT_FALSE(ContainsWindow(std::string(offset, 'x') + content.substr(1), fingerprints) &&
+                 content.front() != 'x');
+  }
+}
+
 TEST(ContentScannerTest, FindsEveryChunkOfAFile) {
   std::string content = GenerateRandomBytes(20'000) + std::string(kMinZeroRunBytes, '\0') +
                         GenerateRandomBytes(20'000);

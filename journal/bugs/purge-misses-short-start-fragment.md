@@ -1,0 +1,30 @@
+# A purge missed a short fragment in a start pack
+
+## Found
+
+A model found it.
+
+## Symptom
+
+After the file had expired, `purge --content` exited with 0, and every server kept a token that lay in the first 552 bytes of a chunk.
+
+## Cause
+
+A start pack holds the intersection of a traced page with a chunk. That can be too short for an aligned window of 1 KiB, or hold only uniform ones.
+
+## Fix
+
+The client cuts the file with each chunk size from 4 KiB to 512 KiB, and adds a window of 16 to 256 bytes for each first or last page of a chunk that has none.
+This also finds the fragments of existing packs. The publisher now rounds the chunk size down to a power of two, so that the list of sizes is complete. Two
+options were rejected on paper. Windows on both sides of every page boundary would be short everywhere, and match most packs. Longer fragments would change the
+start packs, and leave the existing ones.
+
+## Cost
+
+A large file has more window lengths, so the scan now derives all of them from one array of prefix hashes. With a `--block-size` that is no power of two, the
+next publish stores its large files again, and such fragments in earlier packs are found only at zero runs and segment ends. A fragment of under 16 bytes has no
+window.
+
+## Tests
+
+`test_short_start_fragment_of_an_expired_file_is_purged`, and `ContentScannerTest.FindsTheFirstAndLastPageOfEachChunkOfEachSize`.
