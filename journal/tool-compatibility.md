@@ -2,6 +2,8 @@
 
 ## Inode numbers
 
+[inode-numbers.md](inode-numbers.md) supersedes this section.
+
 A 32-bit program without large-file support got `EOVERFLOW` for every entry, because inode numbers were
 64 bits of a hash.
 

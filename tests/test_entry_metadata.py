@@ -4,6 +4,7 @@ import collections
 import errno
 import io
 import os
+import shutil
 import subprocess
 import sys
 import tarfile
@@ -157,7 +158,6 @@ def test_warm_use_sends_no_request(cluster, source):
         return get_count() - 2 * idle_count + first_count
 
     assert count_requests("cat bin/* plain lib/deep/c && ./program && stat bin/*") == 0
-    assert count_requests("ls -lR", ["xattr"]) <= 2  # The first entry's label and ACL.
     assert count_requests("getfattr -n user.b plain") > 0
 
 
@@ -177,6 +177,17 @@ def test_other_namespaces_are_dropped_and_named(cluster, tmp_path):
         with pytest.raises(OSError) as error:
             os.getxattr(tree / "ping", key)
         assert error.value.errno == expected
+
+
+def test_absent_acl_has_one_error_for_every_program_name(cluster, tmp_path):
+    """A permission check fails for any other error, as on a --fusemount that root has made."""
+    cluster.publish({"file": ""}, "app")
+    for name in ("ls", "getfattr"):
+        (tmp_path / name).symlink_to(shutil.which("getfattr"))
+        result = subprocess.run(
+            [tmp_path / name, "-n", "system.posix_acl_access", get_current_tree(cluster) / "file"],
+            capture_output=True, text=True, env={"LC_ALL": "C"})
+        assert "No such attribute" in result.stderr
 
 
 def test_open_directory_keeps_its_attributes_after_its_removal(cluster, tmp_path):

@@ -54,6 +54,8 @@ def publish_version(cluster, mount_path, version, is_nested=False):
     for slot in (live, other):
         (source / slot / "a/b/program").chmod(0o755)
         os.utime(source / slot / "alias", (1, 1), follow_symlinks=False)
+    os.setxattr(source / live / "a/b", "user.live", b"1")
+    os.setxattr(source / other / "a/b", "user.unreleased", b"1")
     os.utime(source / live / "a/b", (0, path_walker.LIVE_MTIME_S))
     revision = cluster.publish(source, "/tree", "--force")["revision"]
     shutil.rmtree(source)

@@ -240,7 +240,7 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
       });
     case FUSE_GETXATTR:
     case FUSE_LISTXATTR:
-      return AnswerAttributeRequest(context_, request, node, call);
+      return AnswerAttributeRequest(context_, walks_, request, node, call);
     case FUSE_STATFS:
       return GetFileSystemStatistics(request, node, call);
     case FUSE_IOCTL:

@@ -18,6 +18,7 @@ constexpr size_t kMaxAttributeRequestCounts = 65536;
 // A listing version that lasted this few switches is found almost as long by its first one.
 constexpr uint32_t kMaxUnrecordedVersionAge = 16;
 constexpr size_t kTypicalRecordBytes = 96;
+constexpr size_t kNumberWordsPerNode = 4;
 constexpr uint64_t kPageBytes = 4096;
 // After this many nodes, which take a few milliseconds, waiting requests get the mutex.
 constexpr size_t kNodesPerLock = 16384;
@@ -34,7 +35,7 @@ NodeKey ComputeVariableKey(uint32_t variable_id) {
 
 bool IsKnownToKernel(const NodeRecord& record) {
   return record.kind != NodeKind::kFree && record.kind != NodeKind::kVariable &&
-         record.lookup_count > 0;
+         record.kind != NodeKind::kNumberTable && record.lookup_count > 0;
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision,
     : max_weighted_count_(max_weighted_count),
       storage_(*storage),
       has_unlisted_path_node_(storage->end_id != 0),
-      graph_(storage) {
+      graph_(storage, kNumberWordsPerNode * max_weighted_count) {
   if (GetHistoryEntry(storage_.sequence).root.size == 0) storage_.history[0] = first_revision;
 }
 
@@ -105,11 +106,9 @@ NodeId InodeTable::FindNode(const NodeKey& key) const {
   return graph_.FindNode(key);
 }
 
-uint64_t InodeTable::FindInodeNumber(const NodeKey& key, bool is_hard_link) const {
+uint64_t InodeTable::AssignInodeNumber(const NodeKey& key, bool is_hard_link) {
   const MutexLock lock(mutex_);
-  const NodeId id = graph_.FindNode(key);
-  if (id != 0) return graph_.GetInodeNumber(id);
-  return is_hard_link ? graph_.FindSharedInodeNumber(key) : ComputeInodeNumber(key);
+  return graph_.AssignInodeNumber(key, is_hard_link);
 }
 
 size_t InodeTable::GetNodeCount() const {
@@ -140,11 +139,10 @@ LookupResult InodeTable::AddLookup(const Node& parent, std::string_view name, No
   if (kind == NodeKind::kFile) {
     initial.layout_digest = layout_digest;
     initial.sent_page_count = 0;
-    if (is_hard_link) initial.numbering = InodeNumbering::kFirstShared;
   } else {
     initial.listing_version = parent.is_live() ? storage_.sequence : 0;
   }
-  const NodeId id = graph_.FindOrAddNode(initial, name);
+  const NodeId id = graph_.FindOrAddNode(initial, name, is_hard_link);
   if (id == 0) return {};
   NodeRecord& record = graph_.GetRecord(id);
   ++record.lookup_count;

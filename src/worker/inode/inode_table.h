@@ -74,6 +74,7 @@ class InodeTable {
 
   // `first_revision` becomes the live one if `storage` is empty. Absent names, whose lengths any
   // user chooses, do not grow `storage` beyond the size of `max_weighted_count` typical nodes.
+  // Three times that many files get 32-bit inode numbers.
   InodeTable(NodeStorage* storage, const Revision& first_revision,
              size_t max_weighted_count = UINT32_MAX);
 
@@ -86,8 +87,8 @@ class InodeTable {
   NodeId FindNode(const NodeKey& key) const;
   // Like GetNode, for a node that may have been freed.
   std::optional<Node> GetNodeByKey(const NodeKey& key) const;
-  // Returns the inode number of the node with `key`, or the one that it will most likely get.
-  uint64_t FindInodeNumber(const NodeKey& key, bool is_hard_link = false) const;
+  // Returns the inode number that a node with `key` has, or will get. No other file ever gets it.
+  uint64_t AssignInodeNumber(const NodeKey& key, bool is_hard_link = false);
   size_t GetNodeCount() const;
   // Like GetNodeCount, but nodes with long names count as several.
   size_t GetWeightedNodeCount() const;

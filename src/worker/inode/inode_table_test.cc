@@ -32,8 +32,29 @@ void RunSwitch(InodeTable& table, const std::vector<NodeId>& invalidated_ids,
   table.EndSwitch();
 }
 
+LookupResult AddFile(InodeTable& table, const NodeKey& key, bool is_hard_link) {
+  return table.AddLookup(table.GetNode(kRootNodeId), std::to_string(key[0]), NodeKind::kFile, key,
+                         /*is_regular_file=*/true, /*layout_digest=*/1, is_hard_link);
+}
+
+NodeKey MakeCollidingKey(uint64_t inode_number) {
+  return {inode_number - NodeStorage::kMaxWordCount, 0};
+}
+
 class InodeTableTest : public testing::Test {
  protected:
+  // Returns their inode numbers. Every second file is a hard link.
+  std::vector<uint64_t> LookUpAndForgetFiles(size_t file_count, size_t max_inode_count) {
+    InodeTable table(&state_file_.state().nodes, MakeRevision(1), max_inode_count);
+    std::vector<uint64_t> numbers;
+    for (uint64_t index = 1; index <= file_count; ++index) {
+      const LookupResult file = AddFile(table, {MixBits(index), MixBits(~index)}, index % 2 == 0);
+      numbers.push_back(file.inode_number);
+      table.ForgetLookups(file.id, 1);
+    }
+    return numbers;
+  }
+
   InodeTable OpenTable() { return {&state_file_.state().nodes, MakeRevision(1)}; }
 
   SharedStateFile state_file_ = SharedStateFile::Create().value();
@@ -53,30 +74,61 @@ TEST_F(InodeTableTest, LayoutDigestIsUnknownOnceTwoLookupsDiffer) {
 }
 
 TEST_F(InodeTableTest, HardLinksShareANumberThatNoOtherInodeHas) {
-  const auto look_up = [](InodeTable& table, const NodeKey& key, bool is_hard_link) {
-    return table.AddLookup(table.GetNode(kRootNodeId), std::to_string(key[0]), NodeKind::kFile, key,
-                           /*is_regular_file=*/true, /*layout_digest=*/1, is_hard_link);
-  };
-  const auto make_colliding_key = [](uint64_t number) {
-    return NodeKey{number - NodeStorage::kMaxWordCount, 0};
-  };
   uint64_t shared_number = 0;
   {
     InodeTable table = OpenTable();
-    const uint64_t preferred_number = table.FindInodeNumber({1, 7}, /*is_hard_link=*/true);
-    const LookupResult other = look_up(table, make_colliding_key(preferred_number), false);
+    const uint64_t preferred_number = ComputeInodeNumber({1, 7}, InodeNumbering::kFirstShared);
+    const LookupResult other = AddFile(table, MakeCollidingKey(preferred_number), false);
     ASSERT_EQ(other.inode_number, preferred_number);
-    const LookupResult first = look_up(table, {1, 7}, true);
+    const LookupResult first = AddFile(table, {1, 7}, true);
     shared_number = first.inode_number;
     EXPECT_NE(shared_number, preferred_number);
     EXPECT_LE(shared_number, UINT32_MAX);
     table.ForgetLookups(other.id, 1);
-    EXPECT_EQ(look_up(table, {2, 7}, true).inode_number, shared_number);
     table.ForgetLookups(first.id, 1);
+    EXPECT_EQ(AddFile(table, {2, 7}, true).inode_number, shared_number);
   }
   InodeTable table = OpenTable();
-  EXPECT_EQ(table.FindInodeNumber({3, 7}, /*is_hard_link=*/true), shared_number);
-  EXPECT_NE(look_up(table, make_colliding_key(shared_number), false).inode_number, shared_number);
+  EXPECT_EQ(table.AssignInodeNumber({3, 7}, /*is_hard_link=*/true), shared_number);
+  EXPECT_NE(AddFile(table, MakeCollidingKey(shared_number), false).inode_number, shared_number);
+}
+
+// Their hashes have about 19 equal pairs.
+TEST_F(InodeTableTest, ForgottenFilesKeepDistinct32BitNumbers) {
+  const std::vector<uint64_t> numbers = LookUpAndForgetFiles(400'000, UINT32_MAX);
+  EXPECT_EQ(absl::flat_hash_set<uint64_t>(numbers.begin(), numbers.end()).size(), numbers.size());
+  EXPECT_LE(std::ranges::max(numbers), UINT32_MAX);
+  EXPECT_TRUE(LookUpAndForgetFiles(numbers.size(), UINT32_MAX) == numbers);
+}
+
+TEST_F(InodeTableTest, FilesBeyondTheNumberTableKeepDistinct64BitNumbers) {
+  const std::vector<uint64_t> numbers = LookUpAndForgetFiles(20'000, /*max_inode_count=*/5000);
+  EXPECT_EQ(absl::flat_hash_set<uint64_t>(numbers.begin(), numbers.end()).size(), numbers.size());
+  EXPECT_LE(std::ranges::max(std::span(numbers).first(14'990)), UINT32_MAX);
+  EXPECT_GT(std::ranges::min(std::span(numbers).subspan(15'000)), UINT32_MAX);
+  // A reload with a higher limit changes no number.
+  EXPECT_TRUE(LookUpAndForgetFiles(numbers.size(), UINT32_MAX) == numbers);
+}
+
+TEST_F(InodeTableTest, NumbersOfAnEarlierVersionStayReserved) {
+  const NodeKey link_key = {MixBits(1), MixBits(2)};
+  const NodeKey file_key = {MixBits(3), MixBits(4)};
+  const InodeNumbering second_choice{static_cast<uint8_t>(InodeNumbering::kFirstShared) + 1};
+  NodeAllocator earlier_version(&state_file_.state().nodes);
+  earlier_version.AllocateRecord(
+      {.kind = NodeKind::kDirectory, .lookup_count = 1, .key = kRootNodeKey}, "");
+  for (const auto& [key, numbering] :
+       {std::pair(link_key, second_choice), std::pair(file_key, InodeNumbering::kHashed)}) {
+    earlier_version.AllocateRecord(
+        {.kind = NodeKind::kFile, .numbering = numbering, .lookup_count = 1, .key = key}, "");
+  }
+  InodeTable table = OpenTable();
+  EXPECT_EQ(table.AssignInodeNumber({5, link_key[1]}, /*is_hard_link=*/true),
+            ComputeInodeNumber(link_key, second_choice));
+  const uint64_t file_number = table.AssignInodeNumber(file_key);
+  table.ForgetLookups(table.FindNode(file_key), 1);
+  EXPECT_NE(table.AssignInodeNumber(MakeCollidingKey(file_number)), file_number);
+  EXPECT_EQ(table.AssignInodeNumber(file_key), file_number);
 }
 
 TEST_F(InodeTableTest, RootKeepsItsNodeWhetherOrNotALookupIsResolved) {

@@ -2,22 +2,14 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <utility>
 
 namespace zenith {
-namespace {
 
-bool IsShared(InodeNumbering numbering) { return numbering >= InodeNumbering::kFirstShared; }
-
-uint32_t ComputeSharedInodeNumber(const NodeKey& key, InodeNumbering numbering) {
-  return ComputeInodeNumber({MixBits(key[1] + static_cast<uint8_t>(numbering))});
-}
-
-}  // namespace
-
-NodeGraph::NodeGraph(NodeStorage* storage)
+NodeGraph::NodeGraph(NodeStorage* storage, size_t number_word_count)
     : allocator_(storage), ids_by_key_(0, KeyTraits{&allocator_}, KeyTraits{&allocator_}) {
   if (allocator_.GetRecord(kRootNodeId).kind == NodeKind::kFree) {
     NodeRecord root = {};
@@ -26,7 +18,9 @@ NodeGraph::NodeGraph(NodeStorage* storage)
     root.key = kRootNodeKey;
     allocator_.AllocateRecord(root, "");
   }
-  const std::vector<NodeId> ids = allocator_.ListRecords();
+  std::vector<NodeId> ids = allocator_.ListRecords();
+  numbers_ = InodeNumberTable(ReserveNumberWords(*storage, number_word_count, ids));
+  numbers_.AdoptNumbers(allocator_, ids);
   for (const NodeId id : ids) {
     GetRecord(id).reference_count = 0;
     GetRecord(id).first_child_id = 0;
@@ -37,38 +31,34 @@ NodeGraph::NodeGraph(NodeStorage* storage)
   for (const NodeId id : ids) FreeIfUnused(id);
 }
 
+std::span<uint64_t> NodeGraph::ReserveNumberWords(NodeStorage& storage, size_t max_word_count,
+                                                  std::vector<NodeId>& ids) {
+  const auto found =
+      std::ranges::find(ids, NodeKind::kNumberTable, [&](NodeId id) { return GetRecord(id).kind; });
+  NodeRecord table = {};
+  if (found != ids.end()) {
+    table = GetRecord(*found);
+    ids.erase(found);
+  } else {
+    // Under `ulimit -f` or `-v`, the records keep most of the storage.
+    const size_t word_count =
+        std::min(max_word_count, (storage.GetWordLimit() - storage.end_id) / 8);
+    table.kind = NodeKind::kNumberTable;
+    table.lookup_count = 1;
+    table.key = {storage.GetWordLimit() - word_count, word_count};
+    if (allocator_.AllocateRecord(table, "") == 0) return {};
+  }
+  storage.SetWordLimit(table.key[0]);
+  return std::span(storage.words).subspan(table.key[0], table.key[1]);
+}
+
 uint64_t NodeGraph::GetInodeNumber(NodeId id) const {
-  const NodeRecord& record = GetRecord(id);
-  if (record.numbering == InodeNumbering::kHashed) return ComputeInodeNumber(record.key);
-  if (IsShared(record.numbering)) return ComputeSharedInodeNumber(record.key, record.numbering);
-  return record.numbering == InodeNumbering::kNodeId ? id : record.key[0];
+  return ComputeInodeNumber(GetRecord(id).key, GetRecord(id).numbering, id);
 }
 
-uint64_t NodeGraph::FindSharedInodeNumber(const NodeKey& key) const {
-  return ComputeSharedInodeNumber(key, ChooseSharedNumbering(key));
-}
-
-bool NodeGraph::IsInodeNumberUsed(uint32_t number) const {
-  return ids_by_key_.contains(HashedInodeNumber{number}) || shared_inode_numbers_.contains(number);
-}
-
-InodeNumbering NodeGraph::ChooseSharedNumbering(const NodeKey& key) const {
-  if (const auto found = link_groups_.find(key[1]); found != link_groups_.end()) {
-    return found->second.numbering;
-  }
-  // A full table uses under 4% of the numbers, so the limit is never reached.
-  auto value = static_cast<uint8_t>(InodeNumbering::kFirstShared);
-  while (value < UINT8_MAX &&
-         IsInodeNumberUsed(ComputeSharedInodeNumber(key, InodeNumbering{value}))) {
-    ++value;
-  }
-  return InodeNumbering{value};
-}
-
-void NodeGraph::RemoveFromLinkGroup(const NodeRecord& record) {
-  if (--link_groups_.at(record.key[1]).node_count > 0) return;
-  link_groups_.erase(record.key[1]);
-  shared_inode_numbers_.erase(ComputeSharedInodeNumber(record.key, record.numbering));
+uint64_t NodeGraph::AssignInodeNumber(const NodeKey& key, bool is_hard_link) {
+  if (const NodeId id = FindNode(key)) return GetInodeNumber(id);
+  return ComputeInodeNumber(key, numbers_.AssignNumbering(key, is_hard_link));
 }
 
 std::string NodeGraph::BuildPath(NodeId id) const {
@@ -105,14 +95,10 @@ NodeId NodeGraph::FindNode(const NodeKey& key) const {
   return found == ids_by_key_.end() ? 0 : *found;
 }
 
-NodeId NodeGraph::FindOrAddNode(NodeRecord record, std::string_view name) {
+NodeId NodeGraph::FindOrAddNode(NodeRecord record, std::string_view name, bool is_hard_link) {
   if (const NodeId id = FindNode(record.key)) return GetRecord(id).kind == record.kind ? id : 0;
-  if (IsShared(record.numbering)) {
-    record.numbering = ChooseSharedNumbering(record.key);
-  } else {
-    const bool is_collision = IsInodeNumberUsed(ComputeInodeNumber(record.key));
-    record.numbering = is_collision ? InodeNumbering::kNodeId : InodeNumbering::kHashed;
-  }
+  if (record.kind != NodeKind::kNegative && record.kind != NodeKind::kVariable)
+    record.numbering = numbers_.AssignNumbering(record.key, is_hard_link);
   const NodeId id = allocator_.AllocateRecord(record, name);
   if (id != 0) IndexNode(id);
   return id;
@@ -170,7 +156,6 @@ void NodeGraph::FreeIfUnused(NodeId id) {
       has_freed_path_node_ |= parent.kind == NodeKind::kDirectory && parent.revision_id == 0;
     }
     if (record.kind == NodeKind::kRevision) revision_ids_.erase(id);
-    if (IsShared(record.numbering)) RemoveFromLinkGroup(record);
     ids_by_key_.erase(id);
     record_bytes_ -= record.word_count * sizeof(uint64_t);
     DetachFromParent(id);
@@ -194,10 +179,6 @@ bool NodeGraph::FreeDeferredNodes(size_t max_count) {
 void NodeGraph::IndexNode(NodeId id) {
   const NodeRecord& record = GetRecord(id);
   ids_by_key_.insert(id);
-  if (IsShared(record.numbering)) {
-    ++link_groups_.try_emplace(record.key[1], LinkGroup{record.numbering}).first->second.node_count;
-    shared_inode_numbers_.insert(ComputeSharedInodeNumber(record.key, record.numbering));
-  }
   record_bytes_ += record.word_count * sizeof(uint64_t);
   AttachToParent(id);
   if (record.revision_id != 0) ++GetRecord(record.revision_id).reference_count;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
@@ -9,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "worker/inode/inode_numbers.h"
 #include "worker/inode/node_storage.h"
 
 namespace zenith {
@@ -20,13 +20,14 @@ inline constexpr NodeKey kRootNodeKey = {kRootNodeId, 0};
 class NodeGraph {
  public:
   // Rebuilds the indexes of the records that `storage` holds, and creates the root if it is absent.
-  explicit NodeGraph(NodeStorage* storage);
+  // A new InodeNumberTable gets up to `number_word_count` words of `storage`.
+  NodeGraph(NodeStorage* storage, size_t number_word_count);
 
   NodeRecord& GetRecord(NodeId id) const { return allocator_.GetRecord(id); }
   bool HasFreeRecord(size_t name_size) const { return allocator_.HasFreeRecord(name_size); }
   uint64_t GetInodeNumber(NodeId id) const;
-  // Returns the number that a new hard link with `key` would get.
-  uint64_t FindSharedInodeNumber(const NodeKey& key) const;
+  // Returns the inode number of `key`, which needs no node.
+  uint64_t AssignInodeNumber(const NodeKey& key, bool is_hard_link);
   // Returns the path from the root of the node's tree, without a leading slash.
   std::string BuildPath(NodeId id) const;
   std::vector<NodeId> ListChildren(NodeId id) const;
@@ -35,9 +36,8 @@ class NodeGraph {
   // Returns 0 if there is no such node.
   NodeId FindNode(const NodeKey& key) const;
   // Returns the node with the key of `record`, which is added if there is none. Returns 0 if the
-  // storage is full, or a node of another kind has that key. Give a hard link the numbering
-  // kFirstShared.
-  NodeId FindOrAddNode(NodeRecord record, std::string_view name);
+  // storage is full, or a node of another kind has that key.
+  NodeId FindOrAddNode(NodeRecord record, std::string_view name, bool is_hard_link = false);
   void SetParent(NodeId id, NodeId parent_id);
   void SetRevision(NodeId id, NodeId revision_id);
   // These two take a kRevision node. Only an unresolved revision may be replaced.
@@ -61,35 +61,21 @@ class NodeGraph {
   size_t negative_count() const { return negative_count_; }
 
  private:
-  struct HashedInodeNumber {
-    uint32_t value;
-  };
-
-  // Finds node IDs by the keys of their records, or by the inode numbers that those hash to.
+  // Finds node IDs by the keys of their records.
   struct KeyTraits {
     using is_transparent = void;
     const NodeKey& GetKey(NodeId id) const { return allocator->GetRecord(id).key; }
     static const NodeKey& GetKey(const NodeKey& key) { return key; }
-    size_t operator()(HashedInodeNumber number) const { return MixBits(number.value); }
-    size_t operator()(const auto& node) const { return MixBits(ComputeInodeNumber(GetKey(node))); }
-    bool operator()(NodeId id, HashedInodeNumber number) const {
-      return ComputeInodeNumber(GetKey(id)) == number.value;
-    }
+    size_t operator()(const auto& node) const { return MixBits(GetKey(node)[0]); }
     bool operator()(const auto& left, const auto& right) const {
       return GetKey(left) == GetKey(right);
     }
     const NodeAllocator* allocator;
   };
 
-  // The known names of one hard-linked file.
-  struct LinkGroup {
-    InodeNumbering numbering;
-    uint32_t node_count = 0;
-  };
-
-  bool IsInodeNumberUsed(uint32_t number) const;
-  InodeNumbering ChooseSharedNumbering(const NodeKey& key) const;
-  void RemoveFromLinkGroup(const NodeRecord& record);
+  // Returns the words of the InodeNumberTable, and removes its record from `ids`.
+  std::span<uint64_t> ReserveNumberWords(NodeStorage& storage, size_t max_word_count,
+                                         std::vector<NodeId>& ids);
   void IndexNode(NodeId id);
   void AttachToParent(NodeId id);
   void DetachFromParent(NodeId id);
@@ -97,8 +83,7 @@ class NodeGraph {
   NodeAllocator allocator_;
   absl::flat_hash_set<NodeId, KeyTraits, KeyTraits> ids_by_key_;
   absl::flat_hash_set<NodeId> revision_ids_;
-  absl::flat_hash_map<uint64_t, LinkGroup> link_groups_;  // By the second word of the key.
-  absl::flat_hash_set<uint32_t> shared_inode_numbers_;
+  InodeNumberTable numbers_;
   size_t record_bytes_ = 0;
   size_t negative_count_ = 0;
   bool frees_deferred_ = false;

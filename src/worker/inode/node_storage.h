@@ -29,18 +29,21 @@ enum class NodeKind : uint8_t {
   kNegative,  // A name that the kernel has cached as absent from a live directory.
   kRevision,  // The root of a pinned tree. Its name holds the bytes of a Revision.
   kVariable,  // No inode. Holds a value of InodeTable::SetVariable as its lookup count.
+  // No inode. Its key is the index and the size of the InodeNumberTable in NodeStorage::words.
+  // Versions up to 0.5.0 keep it, because its lookup count is 1.
+  kNumberTable,
 };
 
-// How the inode number that users see is derived. Numbers have 32 bits, for 32-bit programs, and
-// no two inodes that the kernel holds have the same.
+// How the inode number that users see is derived from the key. Hashes have 32 bits, for 32-bit
+// programs. A file whose hash another file has takes the next value of its range.
 enum class InodeNumbering : uint8_t {
-  kKey,     // The first word of the key: the root, and nodes from before a reload.
-  kHashed,  // ComputeInodeNumber, which stays the same when the kernel drops the inode.
-  kNodeId,  // Another node had the hashed number.
-  // A hard link. The second word of its key is that of the other names, and gives their number. The
-  // value kFirstShared + N uses the N-th hash of that word, because other inodes had the earlier
-  // ones.
+  kKey,     // The first word of the key.
+  kHashed,  // A hash of that word.
+  kNodeId,  // Only for nodes that a version up to 0.5.0 has created.
+  // For a hard link: hashes of the second word of the key, which all its names share.
   kFirstShared,
+  kFirstRehashed = 128,    // Further hashes of the first word.
+  kSharedKey = UINT8_MAX,  // For a hard link: the second word.
 };
 
 // Followed by `name_size` bytes of name. Each field is updated by a single store, and every state
@@ -83,7 +86,7 @@ struct NodeStorage {
   static constexpr size_t kHistorySize = 1024;
   static constexpr size_t kMaxWordCount = size_t{1} << 29;
 
-  // The number of `words` that are backed by memory. No record starts at word 0.
+  // The number of `words` that records may use. No record starts at word 0.
   size_t GetWordLimit() const { return words[0] == 0 ? kMaxWordCount : words[0]; }
   void SetWordLimit(size_t word_count) { words[0] = word_count; }
 
@@ -98,11 +101,6 @@ struct NodeStorage {
 };
 
 static_assert(sizeof(NodeRecord) == 64, "NodeRecord is part of the shared state's layout");
-
-// Returns a 32-bit number that is above every node ID.
-inline uint32_t ComputeInodeNumber(const NodeKey& key) {
-  return NodeStorage::kMaxWordCount + key[0] % (UINT32_MAX - NodeStorage::kMaxWordCount);
-}
 
 // Allocates records in a NodeStorage, with one free list per record size. Not thread-safe.
 class NodeAllocator {

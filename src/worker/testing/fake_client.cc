@@ -9,6 +9,7 @@ namespace {
 struct FakeDirectory {
   std::map<std::string, FakeTree> subdirectories;
   FakeTree files;
+  ExtendedAttributes attributes;
 };
 
 FakeDirectory SplitTree(const FakeTree& tree) {
@@ -17,6 +18,8 @@ FakeDirectory SplitTree(const FakeTree& tree) {
     const size_t slash = path.find('/');
     if (slash != std::string::npos) {
       directory.subdirectories[path.substr(0, slash)][path.substr(slash + 1)] = content;
+    } else if (IsUserAttribute(path)) {
+      directory.attributes[path] = content;
     } else if (!path.empty()) {
       directory.files[path] = content;
     }
@@ -35,8 +38,10 @@ Entry MakeLeafEntry(const std::string& name, const std::string& content) {
 // NOLINTNEXTLINE(misc-no-recursion): test trees are shallow.
 void AddDirectory(TreeBuilder& builder, const std::string& name, const FakeTree& tree,
                   Timestamp mtime) {
-  ZENITH_CHECK(builder.BeginDirectory(MakeDirectoryEntry(name, mtime)).ok());
   const FakeDirectory directory = SplitTree(tree);
+  Entry entry = MakeDirectoryEntry(name, mtime);
+  entry.SetAttributes(directory.attributes);
+  ZENITH_CHECK(builder.BeginDirectory(std::move(entry)).ok());
   std::set<std::string> names;
   for (const auto& [child_name, subtree] : directory.subdirectories) names.insert(child_name);
   for (const auto& [child_name, content] : directory.files) names.insert(child_name);

@@ -14,7 +14,8 @@
 namespace zenith {
 
 // Maps the paths of a tree to their content. Content that starts with "->" is the target of a
-// symbolic link, and a path that ends with "/" is an empty directory.
+// symbolic link, and a path that ends with "/" is an empty directory. A name that starts with
+// "user." is an extended attribute of its directory.
 using FakeTree = std::map<std::string, std::string>;
 
 // A Client whose revisions are in memory. Nothing is available without blocking until it has been

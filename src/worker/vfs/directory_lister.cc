@@ -76,8 +76,8 @@ StatusOr<EntryPtr> FindListedDirectory(const Node& node, const std::optional<Rev
 }
 
 // Counts a lookup of each entry in `walks`, unless that is null.
-Status AddEntries(const MountContext& context, const Node& node, const Entry& directory,
-                  WalkGuard* walks, RequestContext& call, ListingReply& reply) {
+Status AddEntries(MountContext& context, const Node& node, const Entry& directory, WalkGuard* walks,
+                  RequestContext& call, ListingReply& reply) {
   if (directory.listing->name_count() > ListingCookie::kMaxIndex - kDotEntryCount) {
     return ResourceExhaustedError("the directory has more than {} entries",
                                   ListingCookie::kMaxIndex - kDotEntryCount);
@@ -96,9 +96,9 @@ Status AddEntries(const MountContext& context, const Node& node, const Entry& di
     const NodeKey key = ComputeChildKey(node, entry);
     const fuse_entry_out lookup =
         walks != nullptr ? walks->AddEntryLookup(node, entry, key) : fuse_entry_out{};
-    const uint64_t inode_number = lookup.nodeid != 0
-                                      ? lookup.attr.ino
-                                      : context.table().FindInodeNumber(key, entry.is_hard_link());
+    const uint64_t inode_number =
+        lookup.nodeid != 0 ? lookup.attr.ino
+                           : context.table().AssignInodeNumber(key, entry.is_hard_link());
     reply.AddEntry(entry.name, inode_number, GetFileType(entry), lookup);
     return true;
   });

@@ -2,7 +2,6 @@
 
 #include <cerrno>
 
-#include "worker/fuse/thread_inspection.h"
 #include "worker/vfs/file_reader.h"
 
 namespace zenith {
@@ -12,15 +11,6 @@ bool IsListRequest(const Request& request) { return request.header().opcode == F
 
 std::string_view GetAttributeName(const Request& request) {
   return request.GetName(sizeof(fuse_getxattr_in));
-}
-
-// A program such as `cp -a` asks for many ACLs in a row, so the last other sender is remembered.
-bool IsSentByLs(const Request& request) {
-  thread_local ThreadId other_thread_id = 0;
-  const ThreadId thread_id = request.header().pid;
-  if (thread_id != other_thread_id && ReadProcessFile(thread_id, "comm") == "ls\n") return true;
-  other_thread_id = thread_id;
-  return false;
 }
 
 void SendValue(const Channel& channel, const Request& request, std::string_view value) {
@@ -55,15 +45,14 @@ bool TryAnswerAttributeRequest(const MountContext& context, const Request& reque
   if (IsListRequest(request) || GetAttributeName(request).starts_with(kUserAttributePrefix)) {
     return false;
   }
-  // Both errors mean that there is no ACL. After EOPNOTSUPP, `ls -l` asks for no other file's. But
-  // fuse-overlayfs passes the error on, and any but ENODATA then fails a permission check.
+  // The permission checks of the kernel and of fuse-overlayfs fail for any other error of an ACL.
   const bool is_acl = GetAttributeName(request).starts_with("system.posix_acl_");
-  channel.SendError(request, is_acl && !IsSentByLs(request) ? ENODATA : EOPNOTSUPP);
+  channel.SendError(request, is_acl ? ENODATA : EOPNOTSUPP);
   return true;
 }
 
-Status AnswerAttributeRequest(MountContext& context, const Request& request, const Node& node,
-                              RequestContext& call) {
+Status AnswerAttributeRequest(MountContext& context, WalkGuard& walks, const Request& request,
+                              const Node& node, RequestContext& call) {
   if (node.kind == NodeKind::kFile) {
     return UseFileEntry(context, node, call, [&](const EntryPtr& entry, const Revision&) {
       SendAttributes(context.channel(), request, *entry);
@@ -71,8 +60,11 @@ Status AnswerAttributeRequest(MountContext& context, const Request& request, con
     });
   }
   ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, context.GetTreeView(node, call).FindEntry(node.path));
+  const WalkGuard::Verdict verdict = walks.CheckDirectoryWalk(request, node, entry);
+  if (verdict == WalkGuard::Verdict::kRetry) return call.DelayNextAttempt(kWalkRetryDelay);
+  if (verdict == WalkGuard::Verdict::kRestarted) return OkStatus();
   if (!IsDirectory(entry.get()) && node.is_live()) {
-    // The directory was opened, or the walk began, before a switch removed it.
+    // The directory was opened before a switch removed it.
     if (const auto revision = context.table().FindLiveRevision(node.listing_version - 1)) {
       ZENITH_ASSIGN_OR_RETURN(
           entry,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "worker/vfs/mount_context.h"
+#include "worker/vfs/walk/walk_guard.h"
 
 namespace zenith {
 
@@ -11,7 +12,7 @@ namespace zenith {
 bool TryAnswerAttributeRequest(const MountContext& context, const Request& request);
 
 // Answers a GETXATTR or LISTXATTR of `node`, unless it returns an error.
-Status AnswerAttributeRequest(MountContext& context, const Request& request, const Node& node,
-                              RequestContext& call);
+Status AnswerAttributeRequest(MountContext& context, WalkGuard& walks, const Request& request,
+                              const Node& node, RequestContext& call);
 
 }  // namespace zenith

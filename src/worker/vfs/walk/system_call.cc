@@ -23,6 +23,7 @@ constexpr size_t kStackPointerIndex = 7;
 
 constexpr int64_t kNoNumber = INT64_MAX;
 constexpr int64_t kGetxattratNumber = 464;  // On every architecture, since Linux 6.13.
+constexpr int64_t kListxattratNumber = 465;
 
 struct SystemCall {
   int64_t number;
@@ -35,12 +36,14 @@ constexpr auto kSystemCalls = std::to_array<SystemCall>({
     {SYS_fstat, 197, kDescriptor},
     {SYS_fchdir, 133, kDescriptor},
     {SYS_fgetxattr, 231, kDescriptor},
+    {SYS_flistxattr, 234, kDescriptor},
     {SYS_inotify_add_watch, 292, kWatch},
     {SYS_fanotify_mark, 339, kWatch},
     {SYS_mount, 21, kWatch},
     {SYS_statx, 383, kPath, 3},
     {SYS_newfstatat, 300, kPath, 4},
     {kGetxattratNumber, kGetxattratNumber, kPath, 3},
+    {kListxattratNumber, kListxattratNumber, kPath, 3},
     {SYS_openat, 295, kPath},
     {SYS_openat2, 437, kPath},
     {SYS_faccessat, 307, kPath},

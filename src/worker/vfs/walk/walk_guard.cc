@@ -80,6 +80,28 @@ WalkGuard::EntryChanges WalkGuard::FindChildChanges(const Node& parent, std::str
   return FindChanges(parent, JoinPath(parent.path, name), entry);
 }
 
+WalkGuard::EntryChanges WalkGuard::FindDirectoryChanges(const Node& node,
+                                                        const EntryPtr& directory) const {
+  if (!IsDirectory(directory.get())) return {node.sequence, node.sequence};
+  return FindChanges(node, node.path, directory.get());
+}
+
+WalkGuard::Verdict WalkGuard::CheckWalk(const Request& request, const Node& node,
+                                        const EntryChanges& changes) {
+  if (!tracker_.MayPrecede(request, changes.attribute_sequence)) return Verdict::kAnswer;
+  switch (ReadSystemCallKind(request.header().pid, node.inode_number)) {
+    case SystemCallKind::kNotBlocked:
+      return Verdict::kRetry;
+    case SystemCallKind::kDescriptor:
+      return Verdict::kAnswer;
+    case SystemCallKind::kWatch:
+      return Verdict::kAnswerWatch;
+    default:  // An unidentified call is restarted too, although the kernel may return that ESTALE.
+      RestartWalk(request);
+      return Verdict::kRestarted;
+  }
+}
+
 fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
                                     const EntryChanges& changes) {
   const NodeKind kind = entry.is_directory() ? NodeKind::kDirectory : NodeKind::kFile;
@@ -215,22 +237,15 @@ StatusOr<bool> WalkGuard::TrySendDirectoryAttributes(const Request& request, con
                                                      const EntryPtr& directory,
                                                      const RequestContext& call) {
   const bool is_removed = !IsDirectory(directory.get());
-  const EntryChanges changes = is_removed ? EntryChanges{node.sequence, node.sequence}
-                                          : FindChanges(node, node.path, directory.get());
-  if (tracker_.MayPrecede(request, changes.attribute_sequence)) {
-    const SystemCallKind kind = ReadSystemCallKind(request.header().pid, node.inode_number);
-    if (kind == SystemCallKind::kNotBlocked) return false;
-    if (kind == SystemCallKind::kWatch && is_removed) {
-      // The reply serves only a permission check. A call that ends here succeeds, as in the old
-      // revision. One that continues sends a LOOKUP, which restarts it.
-      SendDirectoryAttributes(request, node, MakeDirectoryEntry(""), /*may_cache=*/false);
-      return true;
-    }
-    // An unidentified call is restarted too, although the kernel may return that ESTALE.
-    if (kind != SystemCallKind::kDescriptor && kind != SystemCallKind::kWatch) {
-      RestartWalk(request);
-      return true;
-    }
+  const EntryChanges changes = FindDirectoryChanges(node, directory);
+  const Verdict verdict = CheckWalk(request, node, changes);
+  if (verdict == Verdict::kRetry || verdict == Verdict::kRestarted)
+    return verdict == Verdict::kRestarted;
+  if (verdict == Verdict::kAnswerWatch && is_removed) {
+    // The reply serves only a permission check. A call that ends here succeeds, as in the old
+    // revision. One that continues sends a LOOKUP, which restarts it.
+    SendDirectoryAttributes(request, node, MakeDirectoryEntry(""), /*may_cache=*/false);
+    return true;
   }
   if (is_removed) return TrySendRemovedAttributes(request, node, directory, call);
   const auto try_send_reply = [&] {

@@ -53,6 +53,18 @@ class WalkGuard {
   StatusOr<bool> TrySendDirectoryAttributes(const Request& request, const Node& node,
                                             const EntryPtr& directory, const RequestContext& call);
 
+  // Call before any other answer that describes the directory `node`, with `directory` as above.
+  // After kRetry, the request must be handled from the start after kWalkRetryDelay.
+  enum class Verdict {
+    kAnswer,
+    kAnswerWatch,  // An old walk, whose system call the kernel would not repeat.
+    kRestarted,    // The reply is sent.
+    kRetry,
+  };
+  Verdict CheckDirectoryWalk(const Request& request, const Node& node, const EntryPtr& directory) {
+    return CheckWalk(request, node, FindDirectoryChanges(node, directory));
+  }
+
   // Counts a lookup of `entry`, a child of `parent`, and returns its part of a READDIRPLUS reply.
   // The node ID is 0 if the inode table is full.
   fuse_entry_out AddEntryLookup(const Node& parent, const Entry& entry, const NodeKey& key) {
@@ -90,6 +102,8 @@ class WalkGuard {
   EntryChanges FindChanges(const Node& node, std::string_view path, const Entry* entry) const;
   EntryChanges FindChildChanges(const Node& parent, std::string_view name,
                                 const Entry* entry) const;
+  EntryChanges FindDirectoryChanges(const Node& node, const EntryPtr& directory) const;
+  Verdict CheckWalk(const Request& request, const Node& node, const EntryChanges& changes);
   fuse_entry_out AddLookup(const Node& parent, const Entry& entry, const NodeKey& key,
                            const EntryChanges& changes);
   void RestartWalk(const Request& request);

@@ -106,6 +106,21 @@ TEST_F(WalkGuardTest, StalledWalkSeesNoChangeThatAnotherThreadHasLookedUp) {
   EXPECT_EQ(RunStalledWalk([&] { return ReadPath(kStalledPath + "file"); }, action), "new");
 }
 
+// Unlike getxattr, this call has no permission check that could restart it.
+TEST_F(WalkGuardTest, StalledListxattrDoesNotMixTheOldLinkWithNewAttributes) {
+  Mount(AddUnchangedDirectory({{"current", "->blue"}, {"blue/user.live", ""}}));
+  const auto action = [&] {
+    SwitchTo(AddUnchangedDirectory(
+        {{"current", "->green"}, {"blue/user.retired", ""}, {"green/user.live", ""}}));
+  };
+  const auto list_attributes = [&] {
+    std::array<char, 64> names = {};
+    const ssize_t size = listxattr(GetPath(kStalledPath).c_str(), names.data(), names.size());
+    return size < 0 ? FormatResult(size) : std::string(names.data());
+  };
+  EXPECT_EQ(RunStalledWalk(list_attributes, action), "user.live");
+}
+
 TEST_F(WalkGuardTest, StalledWalkOutlastsManySwitches) {
   Mount(AddUnchangedDirectory({{"current", "->blue"}, {"blue/file", "old"}}));
   const auto action = [&] {
@@ -213,6 +228,7 @@ TEST_F(WalkGuardTest, CallsOnDescriptorOfAddedDirectoryDoNotGetEstale) {
 TEST_F(WalkGuardTest, ExtendedAttributeOfOpenAddedDirectoryDoesNotGetEstale) {
   CallOnOpenAddedDirectory([](int descriptor) {
     EXPECT_EQ(FormatResult(fgetxattr(descriptor, "user.name", nullptr, 0)), "ENODATA");
+    EXPECT_EQ(FormatResult(flistxattr(descriptor, nullptr, 0)), "success");
   });
 }
 

@@ -16,10 +16,12 @@
 
 namespace zenith {
 
-// Returns true for the requests that the kernel sends while it resolves a path.
+// Returns true for the requests that the kernel sends while it resolves a path, and for those whose
+// answer describes the end of that walk.
 inline bool IsWalkRequest(const fuse_in_header& header) {
   return header.opcode == FUSE_LOOKUP || header.opcode == FUSE_GETATTR ||
-         header.opcode == FUSE_READLINK;
+         header.opcode == FUSE_READLINK || header.opcode == FUSE_GETXATTR ||
+         header.opcode == FUSE_LISTXATTR;
 }
 
 // One observation of a thread. WalkTracker sets the first three fields, and WalkMonitor the rest.
