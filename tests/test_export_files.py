@@ -161,6 +161,29 @@ def test_export_keeps_any_attribute_name(cluster, output, tmp_path, export_forma
     assert os.getxattr(path, b"user.a b%=\xff") == b"value"
 
 
+@for_each_format
+@pytest.mark.parametrize("target", ["v1/bin/../lib", "v1/lib/a/../../bin/../lib", "v1/$(DIRECTORY)"])
+def test_exported_symlink_resolves_as_on_a_mount(cluster, output, export_format, target):
+    cluster.publish({"v1/bin/program": "", "v1/lib/a/file": "1", "current": Path(target)}, "app")
+    options = ["app/current", "--variant=DIRECTORY=lib"]
+    run_export(cluster, export_format, output, *options)
+    tree = unpack_export(export_format, output)
+    assert (tree / "app/current/a/file").read_text() == "1"
+    assert not (tree / "app/v1/bin/program").exists()
+    run_export(cluster, "tree", tree, *options, "--verify")
+
+
+def test_verification_finds_separate_files_that_were_linked(cluster, output, tmp_path):
+    source = write_tree(tmp_path / "source", {"a": "same", "b": "same"})
+    for name in "ab":
+        os.utime(source / name, (1, 1))
+    cluster.publish(source, "app")
+    run_export(cluster, "tree", output, "app")
+    (output / "app/b").unlink()
+    os.link(output / "app/a", output / "app/b")
+    assert '"/app/b"' in run_failing_export(cluster, "tree", output, "app", "--verify")
+
+
 def test_image_is_reproducible_and_holds_equal_content_once(cluster, output, tmp_path):
     cluster.publish({name: generate_content("equal", MIB + 1) for name in "abc"}, "app")
     assert run_export(cluster, "squashfs", output, "app")["linked_files"] == 0

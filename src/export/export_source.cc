@@ -70,15 +70,22 @@ StatusOr<RevisionRecord> ExportSource::FindRevision(const std::optional<std::str
 
 StatusOr<std::vector<TreePath>> ExportSource::ResolvePaths(
     const EntryPtr& root, std::span<const std::string> paths,
-    const std::set<std::string>& optional_paths) const {
-  std::vector<TreePath> resolved;
+    const std::set<std::string>& optional_paths, std::vector<TreePath>* passed_directories) const {
+  UsedPaths used;
+  const SymlinkMapper expand_target = [&](const std::string& target) -> std::optional<std::string> {
+    std::string expanded = options_.variants.ExpandTarget(target);
+    if (expanded.starts_with('/')) return std::nullopt;
+    return expanded;
+  };
   for (const std::string& path : paths)
-    ZENITH_RETURN_IF_ERROR(ResolveTreePath(reader_, root, path, true, &resolved).status());
+    ZENITH_RETURN_IF_ERROR(
+        ResolveTreePath(reader_, root, path, true, &used, expand_target).status());
   for (const std::string& path : optional_paths) {
-    const Status status = ResolveTreePath(reader_, root, path, true, &resolved).status();
+    const Status status = ResolveTreePath(reader_, root, path, true, &used, expand_target).status();
     if (!absl::IsNotFound(status)) ZENITH_RETURN_IF_ERROR(status);
   }
-  return SelectOutermostPaths(std::move(resolved));
+  if (passed_directories != nullptr) *passed_directories = std::move(used.passed_directories);
+  return SelectOutermostPaths(std::move(used.entries));
 }
 
 StatusOr<std::vector<ObjectRef>> ExportSource::LoadMetadata(std::span<const Reference> references) {

@@ -35,10 +35,12 @@ class ExportSource {
   StatusOr<RevisionRecord> FindRevision(const std::optional<std::string>& name) const;
 
   // Returns the outermost of the paths without symlinks that `paths` need: their targets, and the
-  // links that lead there. Those of `optional_paths` may be absent.
+  // links that lead there. Those of `optional_paths` may be absent. `passed_directories`, unless
+  // null, receives those of UsedPaths.
   StatusOr<std::vector<TreePath>> ResolvePaths(
       const EntryPtr& root, std::span<const std::string> paths,
-      const std::set<std::string>& optional_paths = {}) const;
+      const std::set<std::string>& optional_paths = {},
+      std::vector<TreePath>* passed_directories = nullptr) const;
 
   // Loads in parallel all that `references` reach but packs, and returns the packs. Omits what an
   // earlier call has visited.

@@ -57,7 +57,8 @@ Status AddRevisionFile(const RevisionRecord& revision, FileSink& sink) {
   const Timestamp time = {revision.publish_unix_seconds};
   const std::string path = GetRevisionFilePath();
   const std::string text = fmt::format("{}\n", revision.revision);
-  const Entry file = {.mode = 0444, .mtime = time, .size = text.size()};
+  const Entry file = {
+      .mode = 0444, .mtime = time, .size = text.size(), .content_hash = ComputeHash(text)};
   ZENITH_RETURN_IF_ERROR(
       sink.AddEntry(std::string(kReservedRootName), MakeDirectoryEntry("", time)));
   ZENITH_ASSIGN_OR_RETURN(const auto writer, sink.OpenFile(path, file));
@@ -163,7 +164,9 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
   const TreeReader& reader = source->reader();
   ZENITH_ASSIGN_OR_RETURN(const RevisionRecord revision, source->FindRevision(options.revision));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(revision.root));
-  ZENITH_ASSIGN_OR_RETURN(const auto paths, source->ResolvePaths(root, options.paths));
+  std::vector<TreePath> passed_directories;
+  ZENITH_ASSIGN_OR_RETURN(const auto paths,
+                          source->ResolvePaths(root, options.paths, {}, &passed_directories));
 
   // Whole packs are fetched once into a store, because the files of one pack may lie far apart.
   const std::string work_directory = options.output_path + ".partial";
@@ -189,7 +192,8 @@ StatusOr<ExportResult> ExportFiles(const ExportOptions& options, FileFormat form
     source->SetStore(store.get());
     ZENITH_RETURN_IF_ERROR(source->LoadMetadata(root, paths).status());
   }
-  FileSelection selection(reader, root, paths, options.keeps_extended_attributes);
+  FileSelection selection(reader, root, paths, std::move(passed_directories),
+                          options.keeps_extended_attributes);
   ZENITH_RETURN_IF_ERROR(selection.FindHardLinks());
   ZENITH_RETURN_IF_ERROR(AddDirectoriesAndLinks(selection, options.variants, *sink));
   ZENITH_RETURN_IF_ERROR(AddRevisionFile(revision, *sink));

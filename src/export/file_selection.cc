@@ -60,15 +60,23 @@ Status FileSelection::VisitEntries(const EntryVisitor& visitor) const {
     return visitor(path, copy);
   };
   std::set<std::string> ancestors;
-  for (const TreePath& path : paths_) {
+  const auto visit_path = [&](const TreePath& path, bool has_subtree) -> Status {
     for (size_t depth = 0; depth <= path.size(); ++depth) {
       const auto prefix = std::span(path).first(depth);
       const std::string text = FormatTreePath(prefix).substr(1);
       if (!ancestors.insert(text).second) continue;
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LookUpPath(root_, prefix));
-      ZENITH_RETURN_IF_ERROR(depth < path.size() ? visit(text, *entry)
-                                                 : VisitSubtree(reader_, text, *entry, visit));
+      ZENITH_RETURN_IF_ERROR(depth == path.size() && has_subtree
+                                 ? VisitSubtree(reader_, text, *entry, visit)
+                                 : visit(text, *entry));
     }
+    return OkStatus();
+  };
+  for (const TreePath& path : paths_) ZENITH_RETURN_IF_ERROR(visit_path(path, true));
+  for (const TreePath& directory : passed_directories_) {
+    const auto contains = [&](const TreePath& path) { return HasPathPrefix(directory, path); };
+    if (std::ranges::none_of(paths_, contains))
+      ZENITH_RETURN_IF_ERROR(visit_path(directory, false));
   }
   return OkStatus();
 }

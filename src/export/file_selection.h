@@ -16,12 +16,14 @@ class FileSelection {
   // `first_index` counts the files of the earlier batches.
   using BatchVisitor = std::function<Status(uint64_t first_index, std::vector<StreamedFile> files)>;
 
-  // `paths` are sorted, and exist, and none lies below another. `reader` must outlive the object.
+  // `paths` are sorted, and exist, and none lies below another. `passed_directories` are selected
+  // without their entries. `reader` must outlive the object.
   FileSelection(const TreeReader& reader, EntryPtr root, std::vector<TreePath> paths,
-                bool keeps_extended_attributes)
+                std::vector<TreePath> passed_directories, bool keeps_extended_attributes)
       : reader_(reader),
         root_(std::move(root)),
         paths_(std::move(paths)),
+        passed_directories_(std::move(passed_directories)),
         keeps_extended_attributes_(keeps_extended_attributes) {}
 
   // Finds the names that are hard links to an earlier one. The visits then omit them.
@@ -39,6 +41,7 @@ class FileSelection {
   const TreeReader& reader_;
   const EntryPtr root_;
   const std::vector<TreePath> paths_;
+  const std::vector<TreePath> passed_directories_;
   const bool keeps_extended_attributes_;
   std::map<std::string, std::string> hard_links_;
 };

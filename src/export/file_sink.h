@@ -37,7 +37,8 @@ class FileSink {
                                                      const Entry& file) = 0;
   // Call once the file or symlink `first_path` is complete.
   virtual Status AddHardLink(const std::string& path, const std::string& first_path) = 0;
-  // Completes the output. An image is then durable; the caller syncs the file system of a tree.
+  // Completes the output. An image is then durable, and was read back and compared. The caller
+  // syncs the file system of a tree.
   virtual Status Finish() = 0;
 };
 

@@ -77,16 +77,18 @@ StatusOr<std::set<std::string>> FindDifferences(const ExportOptions& options,
     }
   }
   Mutex mutex;
+  absl::flat_hash_set<ino_t> linked_inodes;
   std::atomic<uint64_t> compared_bytes = 0;
   const auto compare_batch = [&](uint64_t /*first_index*/, const std::vector<StreamedFile>& files) {
     for (const auto& [path, file] : files) {
       options.on_progress("comparing files", compared_bytes += file.size, 0);
       struct stat attributes = {};
-      if (lstat((prefix + path).c_str(), &attributes) == 0 &&
-          IsSameFile(prefix + path, attributes, file))
-        continue;
+      const bool is_same = lstat((prefix + path).c_str(), &attributes) == 0 &&
+                           IsSameFile(prefix + path, attributes, file);
       const MutexLock lock(mutex);
-      differences.insert(path);
+      // A program that removes duplicates may have made two files one.
+      if (!is_same || (attributes.st_nlink > 1 && !linked_inodes.insert(attributes.st_ino).second))
+        differences.insert(path);
     }
     return OkStatus();
   };
@@ -107,8 +109,11 @@ StatusOr<ExportResult> VerifyTree(const ExportOptions& options) {
                          revision.revision);
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, source->reader().LoadRoot(revision.root));
-  ZENITH_ASSIGN_OR_RETURN(const auto paths, source->ResolvePaths(root, options.paths));
-  FileSelection selection(source->reader(), root, paths, options.keeps_extended_attributes);
+  std::vector<TreePath> passed_directories;
+  ZENITH_ASSIGN_OR_RETURN(const auto paths,
+                          source->ResolvePaths(root, options.paths, {}, &passed_directories));
+  FileSelection selection(source->reader(), root, paths, std::move(passed_directories),
+                          options.keeps_extended_attributes);
   ZENITH_RETURN_IF_ERROR(selection.FindHardLinks());
   ZENITH_ASSIGN_OR_RETURN(const auto differences, FindDifferences(options, selection));
   if (differences.empty())

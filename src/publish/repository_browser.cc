@@ -61,14 +61,13 @@ StatusOr<EntryPtr> RepositoryBrowser::LoadRevisionRoot(uint64_t revision) const 
 }
 
 StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& root,
-                                   std::string_view path, bool follow_last,
-                                   std::vector<TreePath>* used_paths,
+                                   std::string_view path, bool follow_last, UsedPaths* used_paths,
                                    const SymlinkMapper& map_symlink) {
   const SymlinkMapper map_target = map_symlink ? map_symlink : KeepRelativeTarget;
   std::vector<EntryPtr> ancestors = {root};
-  const auto record_path = [&](const EntryPtr& link) {
+  const auto record_path = [&](std::vector<TreePath> UsedPaths::*paths, const EntryPtr& link) {
     if (used_paths == nullptr) return;
-    TreePath& used = used_paths->emplace_back();
+    TreePath& used = (used_paths->*paths).emplace_back();
     for (const EntryPtr& ancestor : std::span(ancestors).subspan(1)) used.push_back(ancestor->name);
     if (link != nullptr) used.push_back(link->name);
   };
@@ -85,6 +84,7 @@ StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& roo
     if (name == "..") {
       if (ancestors.size() == 1)
         return NotFoundError("{} leads out of the repository", Quote(path));
+      record_path(&UsedPaths::passed_directories, nullptr);
       ancestors.pop_back();
       continue;
     }
@@ -99,12 +99,12 @@ StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& roo
       return NotFoundError("{} passes more than {} symlinks", Quote(path),
                            publish_tuning::kMaxSymlinkCount);
     } else {
-      record_path(child);
+      record_path(&UsedPaths::entries, child);
       if (target->starts_with('/')) ancestors.resize(1);
       PushComponents(*target, names);
     }
   }
-  record_path(nullptr);
+  record_path(&UsedPaths::entries, nullptr);
   return ancestors.back();
 }
 

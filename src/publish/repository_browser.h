@@ -18,13 +18,19 @@ namespace zenith {
 // of the tree, and nullopt leaves the tree.
 using SymlinkMapper = std::function<std::optional<std::string>(const std::string& target)>;
 
+// What a tree needs so that a path resolves in it.
+struct UsedPaths {
+  std::vector<TreePath> entries;             // Each followed symlink, and the result.
+  std::vector<TreePath> passed_directories;  // Those that ".." has left.
+};
+
 // Looks up `path` as a file system would: it follows symlinks, the last component only if
 // `follow_last` is set. A symlink that leaves the tree is an error, and so is an absent path.
-// `used_paths`, unless null, receives the path of each followed symlink, and that of the result.
+// It appends to `used_paths`, unless that is null.
 // Without `map_symlink`, every absolute target leaves the tree.
 StatusOr<EntryPtr> ResolveTreePath(const TreeReader& reader, const EntryPtr& root,
                                    std::string_view path, bool follow_last,
-                                   std::vector<TreePath>* used_paths = nullptr,
+                                   UsedPaths* used_paths = nullptr,
                                    const SymlinkMapper& map_symlink = nullptr);
 
 // Verified access to the retained revisions of a repository, without a mount or a disk cache. It

@@ -8,8 +8,6 @@
 namespace zenith::squashfs {
 namespace {
 
-constexpr uint32_t kUncompressedBlockFlag = 1U << 24;
-constexpr int kMaxThreadCount = 32;
 // Enough to keep the threads busy while the caller loads the next batch of files.
 constexpr size_t kPendingBlocksPerThread = 32;
 constexpr uint64_t kWritebackBytes = 8 * kMiB;

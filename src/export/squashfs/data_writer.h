@@ -9,6 +9,8 @@
 
 namespace zenith::squashfs {
 
+inline constexpr int kMaxThreadCount = 32;
+
 struct StoredBlock {
   uint64_t offset = 0;      // In the image.
   uint32_t size_field = 0;  // The stored size, and a flag if it is not compressed. 0 is a hole.

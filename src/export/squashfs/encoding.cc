@@ -7,8 +7,6 @@
 namespace zenith::squashfs {
 namespace {
 
-constexpr size_t kMetadataBlockBytes = 8192;
-constexpr size_t kUncompressedMetadataFlag = 0x8000;
 // Level 9 takes ten times as long, for 10% fewer bytes (journal/exports.md).
 constexpr int kGzipLevel = 1;
 constexpr int kZstdLevel = 3;
@@ -29,6 +27,19 @@ std::optional<std::string> CompressBlock(Compression compression, std::string_vi
   }
   if (output.size() >= bytes.size()) return std::nullopt;
   return output;
+}
+
+StatusOr<std::string> DecompressBlock(Compression compression, std::string_view bytes,
+                                      size_t max_size) {
+  if (compression == Compression::kZstd) return DecompressFirstFrame(bytes, max_size);
+  std::string content(max_size, '\0');
+  uLongf size = content.size();
+  if (compression != Compression::kGzip ||
+      uncompress(reinterpret_cast<Bytef*>(content.data()), &size,
+                 reinterpret_cast<const Bytef*>(bytes.data()), bytes.size()) != Z_OK)
+    return DataLossError("a compressed block is invalid");
+  content.resize(size);
+  return content;
 }
 
 void MetadataTable::Append(std::string_view bytes) {

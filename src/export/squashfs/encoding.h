@@ -9,16 +9,39 @@
 #include <string_view>
 #include <vector>
 
+#include "format/entry.h"
+
 namespace zenith::squashfs {
 
 inline constexpr uint16_t kBlockSizeLog2 = 17;
 inline constexpr uint32_t kBlockBytes = 1U << kBlockSizeLog2;
 inline constexpr uint32_t kNoIndex = UINT32_MAX;  // Of a fragment, or of extended attributes.
 
+inline constexpr uint32_t kMagic = 0x73717368;
+inline constexpr uint32_t kUncompressedBlockFlag = 1U << 24;
+inline constexpr size_t kMetadataBlockBytes = 8192;
+inline constexpr size_t kUncompressedMetadataFlag = 0x8000;
+inline constexpr uint32_t kDotEntryBytes = 3;  // A directory's size counts "." and "..".
+
+inline constexpr uint16_t kDirectoryType = 1;
+inline constexpr uint16_t kFileType = 2;
+inline constexpr uint16_t kSymlinkType = 3;
+inline constexpr uint16_t kExtendedDirectoryType = 8;
+inline constexpr uint16_t kExtendedFileType = 9;
+
+// A listing has no extended types.
+inline uint16_t GetListedType(EntryType type) {
+  if (type == EntryType::kDirectory) return kDirectoryType;
+  return type == EntryType::kFile ? kFileType : kSymlinkType;
+}
+
 enum class Compression : uint16_t { kGzip = 1, kZstd = 6 };
 
 // Returns nullopt if the result would be no smaller than `bytes`. Thread-safe.
 std::optional<std::string> CompressBlock(Compression compression, std::string_view bytes);
+// Returns kDataLoss for invalid `bytes`, or for more content than `max_size`. Thread-safe.
+StatusOr<std::string> DecompressBlock(Compression compression, std::string_view bytes,
+                                      size_t max_size);
 
 // Returns `fields` in little-endian order, each with the width of its type.
 template <std::integral... Fields>

@@ -1,11 +1,12 @@
-// Collects the inodes of a SquashFS image in memory, about 300 bytes each, and writes its content.
+// Collects the inodes of a SquashFS image in memory, about 700 bytes each, and writes its content.
 #include <absl/container/node_hash_map.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 
 #include <algorithm>
 
 #include "export/file_sink.h"
-#include "export/squashfs/table_encoder.h"
+#include "export/squashfs/image_verifier.h"
 
 namespace zenith::squashfs {
 namespace {
@@ -65,7 +66,9 @@ class ImageSink final : public FileSink {
         EncodeTables(inodes_.front(), static_cast<uint32_t>(inodes_.size()), data_, compression_));
     ZENITH_RETURN_IF_ERROR(image_->WriteAt(data_.end_offset(), encoded.tables));
     ZENITH_RETURN_IF_ERROR(image_->WriteAt(0, encoded.superblock));
-    return image_->Sync();
+    ZENITH_RETURN_IF_ERROR(image_->Sync());
+    posix_fadvise(image_->descriptor(), 0, 0, POSIX_FADV_DONTNEED);  // To read what is stored.
+    return AddContext(VerifyImage(*image_, inodes_.front()), "the written image is wrong");
   }
 
  private:
@@ -78,6 +81,7 @@ class ImageSink final : public FileSink {
                        .mtime_seconds = static_cast<uint32_t>(
                            std::clamp<int64_t>(entry.mtime.seconds, 0, UINT32_MAX)),
                        .size = entry.size,
+                       .content_hash = entry.content_hash,
                        .metadata = entry.metadata,
                        .symlink_target = entry.symlink_target});
     if (!path.empty()) AddName(path, inodes_.back());

@@ -5,18 +5,10 @@
 namespace zenith::squashfs {
 namespace {
 
-constexpr uint32_t kMagic = 0x73717368;
 constexpr uint64_t kNoTable = UINT64_MAX;
 constexpr uint16_t kNoAttributesFlag = 0x200;
 constexpr uint64_t kDeviceBlockBytes = 4096;  // A loop device omits a partial block.
 constexpr size_t kMaxRunEntryCount = 256;
-constexpr uint32_t kDotEntryBytes = 3;  // A directory's size counts "." and "..".
-
-constexpr uint16_t kDirectoryType = 1;
-constexpr uint16_t kFileType = 2;
-constexpr uint16_t kSymlinkType = 3;
-constexpr uint16_t kExtendedDirectoryType = 8;
-constexpr uint16_t kExtendedFileType = 9;
 
 struct DirectoryEntry {
   std::string_view name;
@@ -39,11 +31,8 @@ std::string EncodeRun(std::span<const DirectoryEntry> run) {
   std::string bytes = EncodeFields(static_cast<uint32_t>(run.size() - 1),
                                    run.front().position.block_start, base_number);
   for (const auto& [name, inode, position] : run) {
-    const uint16_t type = inode->type == EntryType::kDirectory ? kDirectoryType
-                          : inode->type == EntryType::kFile    ? kFileType
-                                                               : kSymlinkType;
-    bytes += EncodeFields(position.offset, static_cast<int16_t>(inode->number - base_number), type,
-                          static_cast<uint16_t>(name.size() - 1));
+    bytes += EncodeFields(position.offset, static_cast<int16_t>(inode->number - base_number),
+                          GetListedType(inode->type), static_cast<uint16_t>(name.size() - 1));
     bytes += name;
   }
   return bytes;

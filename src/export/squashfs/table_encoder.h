@@ -19,6 +19,7 @@ struct Inode {
   uint32_t gid = 0;
   uint32_t mtime_seconds = 0;
   uint64_t size = 0;
+  Hash content_hash;
   std::shared_ptr<const EntryMetadata> metadata;  // May be null.
   const ContentLocation* content = nullptr;       // Of a file.
   std::string symlink_target;
