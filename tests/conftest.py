@@ -70,7 +70,7 @@ def apptainer():
     return get_downloaded_directory("apptainer")
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def old_binary(request):
     """The program of each earlier release."""
     path = PROJECT_ROOT / "build/old-versions" / request.param / "zenith"

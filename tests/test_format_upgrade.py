@@ -63,6 +63,7 @@ def test_upgrade_needs_a_confirmation_and_a_key_for_the_whole_tree(cluster, tmp_
     assert get_format_version(cluster.origin) == 2
 
 
+@pytest.mark.parametrize("old_binary", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"], indirect=True)
 def test_released_worker_keeps_its_revision_and_reports_the_upgrade(
         cluster, source, old_binary):  # noqa: F811
     cluster.publish(source, "app")

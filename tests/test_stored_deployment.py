@@ -1,5 +1,5 @@
-"""The directories of every tier, as versions 0.1.0 (19ae344), 0.2.0 (514d599), 0.3.0 (ea2043d) and
-0.4.0 (7793689) left them, must open whole.
+"""The directories of every tier, as versions 0.1.0 (19ae344), 0.2.0 (514d599), 0.3.0 (ea2043d),
+0.4.0 (7793689) and 0.5.0 (92560db4) left them, must open whole.
 
 Running this file as a program, with a key of ARCHIVES as its argument and that version as
 ZENITH_BINARY, writes the archive.
@@ -30,10 +30,11 @@ from harness.worker_node import enter_network_namespace
 ARCHIVES = {"0.1.0": PROJECT_ROOT / "tests/golden/deployment-v1.tar.xz",
             "0.2.0": PROJECT_ROOT / "tests/golden/deployment-v2.tar.xz",
             "0.3.0": PROJECT_ROOT / "tests/golden/deployment-v3.tar.xz",
-            "0.4.0": PROJECT_ROOT / "tests/golden/deployment-v4.tar.xz"}
-LAST_REVISIONS = {"0.1.0": 3, "0.2.0": 3, "0.3.0": 5, "0.4.0": 5}
-VERSIONS_WITH_TRACES = ["0.2.0", "0.3.0", "0.4.0"]
-VERSIONS_WITH_PURGE = ["0.3.0", "0.4.0"]
+            "0.4.0": PROJECT_ROOT / "tests/golden/deployment-v4.tar.xz",
+            "0.5.0": PROJECT_ROOT / "tests/golden/deployment-v5.tar.xz"}
+LAST_REVISIONS = {"0.1.0": 3, "0.2.0": 3, "0.3.0": 5, "0.4.0": 5, "0.5.0": 5}
+VERSIONS_WITH_TRACES = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+VERSIONS_WITH_PURGE = ["0.3.0", "0.4.0", "0.5.0"]
 # Only the archives of VERSIONS_WITH_PURGE have these.
 PURGED_CONTENT = b"a password that shared a pack with another file\n"
 PUBLISHED_REPLICA_URL = "http://127.0.0.1:1"

@@ -107,7 +107,11 @@ class Driver:
 
     def _start_cluster(self) -> None:
         deployment = self._deployment
-        deployment.create_nodes(format_version=1 if self._options.old_binary else 2)
+        old_binary = self._options.old_binary
+        # A release that cannot select a format version reads only the first.
+        is_format_1 = old_binary and b"--format-version" not in subprocess.check_output(
+            [old_binary, "init", "--help"])
+        deployment.create_nodes(format_version=1 if is_format_1 else 2)
         if self._options.takeover_count:
             deployment.add_standby()
         self._publishers = [
