@@ -151,6 +151,12 @@ request's delay is measured from the kernel's receive time, and one above 2.5 s 
 still reached 2.7 s at a load of 75. With a higher priority, the longest delay was 0.8 to 2.1 s at loads of 30 to 100. It comes from the
 hundreds of connections that proxies open at once, at about 1 ms each. Binding the process to one core made that slower.
 
+At 92560db4 both sanitizer runs exceeded that limit on an otherwise idle machine, with 3.5 and 3.8 s. Those runs were not reproduced, but the relay process proved
+to be saturated: it averaged 0.7 cores, stayed above one for seconds at a time, and had up to 1,272 threads. One interpreter relayed 700 requests a second, so a slower
+host turns each burst into a queue. The relays now run in four processes, with one bandwidth for a slow link through a shared lock. A switch interval of 1 s instead of 5 ms
+cut the longest delay of a burst of 800 connections from 0.5 to 1.1 s to 0.4 to 0.6 s, in three runs each. With both, the all-faults run had a longest delay of 0.4 s at a load of 100 to 210,
+against 1.04 s at 65 to 115; one run each. The limit is unchanged.
+
 At 1a212e5 and a load of 50 to 100, seeds 17301 to 17303 (262 faults, 2.5 million reads) and the upgrade from 0.2.0 with seed 17401 (59
 faults, 1.5 million reads) had no violation.
 

@@ -5,7 +5,7 @@ import random
 import threading
 import time
 from dataclasses import dataclass, field
-from typing import Callable, Iterator
+from typing import Callable, ContextManager, Iterator, Optional
 
 from .relay import Exchange, Filter, Relay, flip_random_bit
 from .signed_format import forge_manifest
@@ -27,8 +27,8 @@ class LinkFault:
     generator: random.Random
     old_manifests: list[bytes]
     healed: threading.Event
+    link_lock: ContextManager[object]
     start_time: float = field(default_factory=time.monotonic)
-    link_lock: threading.Lock = field(default_factory=threading.Lock)
 
     def hold_message(self, exchange: Exchange) -> None:
         """Loses packets: after the heal, TCP either delivers the message late or has given up."""
@@ -129,9 +129,14 @@ LINK_FAULTS: dict[str, Callable[[LinkFault, Relay], list[FilterPlacement]]] = {
 
 @contextlib.contextmanager
 def apply_link_fault(kind: str, node: str, links: list[Relay], generator: random.Random,
-                     old_manifests: list[bytes]) -> Iterator[None]:
-    """Applies the fault `kind` of `node` to `links` for the duration of the context."""
-    fault = LinkFault(node, generator, old_manifests, threading.Event())
+                     old_manifests: list[bytes],
+                     link_lock: Optional[ContextManager[object]] = None) -> Iterator[None]:
+    """Applies the fault `kind` of `node` to `links` for the duration of the context.
+
+    Processes that apply one fault to different links share `link_lock`, and so its bandwidth.
+    """
+    fault = LinkFault(node, generator, old_manifests, threading.Event(),
+                      link_lock or threading.Lock())
     placements = [placement for link in links for placement in LINK_FAULTS[kind](fault, link)]
     for filters, link_filter in placements:
         filters.append(link_filter)

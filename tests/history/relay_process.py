@@ -1,22 +1,33 @@
-"""The relays of a deployment, in a process where no auditor or publisher delays them."""
+"""The relays of a deployment, in processes where no auditor or publisher delays them."""
 
 import contextlib
+import itertools
 import multiprocessing
 import multiprocessing.managers
 import os
+import queue
 import random
+import sys
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Iterator, Optional
+from typing import ContextManager, Iterator, Optional
 
 from .network_faults import apply_link_fault
 from .relay import LOOPBACK_HOST, Relay
 
 RELAY_NICENESS = -15
+# One interpreter relays about 700 requests a second, which a run's bursts exceed.
+PROCESS_COUNT = 4
+MAX_FAULT_COUNT = 16
+
+_link_locks: list[ContextManager[object]] = []
 
 
-def _configure_scheduling() -> None:
+def _configure_process(link_locks: list[ContextManager[object]]) -> None:
     """The relays stand in for the network, which the load of the nodes must not slow down."""
+    _link_locks[:] = link_locks
+    # After this interval, a thread that waits for the interpreter lock loses its queue position.
+    sys.setswitchinterval(1)
     os.setsid()  # With autogroups, the kernel shares the CPUs between sessions first.
     with contextlib.suppress(OSError):
         os.setpriority(os.PRIO_PROCESS, 0, RELAY_NICENESS)
@@ -24,7 +35,7 @@ def _configure_scheduling() -> None:
 
 
 class _RelayTable:
-    """The state of the relay process. A relay is identified by its port."""
+    """The state of one relay process. A relay is identified by its port."""
 
     def __init__(self) -> None:
         self._relays: dict[int, Relay] = {}
@@ -52,11 +63,12 @@ class _RelayTable:
         self._relays[relay_port].set_address(address)
 
     def start_fault(self, kind: str, node: str, relay_ports: list[int], generator: random.Random,
-                    old_manifests: list[bytes]) -> None:
+                    old_manifests: list[bytes], lock_index: int) -> None:
         assert node not in self._faults, f"{node} already has a link fault"
         relays = [self._relays[port] for port in relay_ports]
         self._faults[node] = stack = contextlib.ExitStack()
-        stack.enter_context(apply_link_fault(kind, node, relays, generator, old_manifests))
+        stack.enter_context(apply_link_fault(
+            kind, node, relays, generator, old_manifests, _link_locks[lock_index]))
 
     def end_fault(self, node: str) -> None:
         self._faults.pop(node).close()
@@ -97,27 +109,44 @@ class RelayProcess:
     """Thread-safe. Every call has taken effect in the relays when it returns."""
 
     def __init__(self) -> None:
-        self._manager = _RelayManager(ctx=multiprocessing.get_context("spawn"))
-        self._manager.start(_configure_scheduling)
-        self._table: _RelayTable = getattr(self._manager, "create_table")()
-        self.set_node_port = self._table.set_node_port
-        self.get_max_request_delay_s = self._table.get_max_request_delay_s
+        context = multiprocessing.get_context("spawn")
+        self._link_locks = [context.Lock() for _ in range(MAX_FAULT_COUNT)]
+        self._free_lock_indexes: queue.SimpleQueue[int] = queue.SimpleQueue()
+        for index in range(MAX_FAULT_COUNT):
+            self._free_lock_indexes.put(index)
+        self._managers = [_RelayManager(ctx=context) for _ in range(PROCESS_COUNT)]
+        for manager in self._managers:
+            manager.start(_configure_process, (self._link_locks,))
+        self._tables: list[_RelayTable] = [
+            getattr(manager, "create_table")() for manager in self._managers]
+        self._next_tables = itertools.cycle(self._tables)
+
+    def set_node_port(self, name: str, port: Optional[int]) -> None:
+        for table in self._tables:
+            table.set_node_port(name, port)
+
+    def get_max_request_delay_s(self) -> float:
+        return max(table.get_max_request_delay_s() for table in self._tables)
 
     def add_link(self, callers: list[str], callee: str, round_trip_s: float = 0.0,
                  has_host_name: bool = False) -> Link:
-        port, url = self._table.add_relay(callers, callee, round_trip_s, has_host_name)
-        return Link(callers, callee, has_host_name, port, url, self._table)
+        table = next(self._next_tables)
+        port, url = table.add_relay(callers, callee, round_trip_s, has_host_name)
+        return Link(callers, callee, has_host_name, port, url, table)
 
     @contextlib.contextmanager
     def apply_fault(self, kind: str, node: str, links: list[Link], generator: random.Random,
                     old_manifests: list[bytes]) -> Iterator[None]:
         """Like `apply_link_fault`. A node has one such fault at a time."""
-        self._table.start_fault(
-            kind, node, [link.server_port for link in links], generator, list(old_manifests))
-        try:
+        with contextlib.ExitStack() as stack:
+            lock_index = self._free_lock_indexes.get_nowait()
+            stack.callback(self._free_lock_indexes.put, lock_index)
+            for table in self._tables:
+                ports = [link.server_port for link in links if link.table is table]
+                table.start_fault(kind, node, ports, generator, list(old_manifests), lock_index)
+                stack.callback(table.end_fault, node)
             yield
-        finally:
-            self._table.end_fault(node)
 
     def close(self) -> None:
-        self._manager.shutdown()
+        for manager in self._managers:
+            manager.shutdown()
