@@ -250,6 +250,38 @@ def test_transaction_edits_published_links_and_attributes(cluster, source):
         "bin": {"user.empty": b"", "user.new": b"4"}}
 
 
+@pytest.mark.parametrize("script, expected_links", [
+    ("mv bin lib/deep", [["lib/deep/bin/a", "lib/deep/bin/b", "lib/deep/c"]]),
+    ("mv lib/deep .", [["bin/a", "bin/b", "deep/c"]]),
+    ("mkdir -p x/y; mv lib x/y", [["bin/a", "bin/b", "x/y/lib/deep/c"]]),
+    ("mv bin new; mv new/a new/z", [["lib/deep/c", "new/b", "new/z"]]),
+    ("mv lib new; mv new/d new/deep/d", [["new/deep/d", "new/e"]]),
+    ("mkdir new; mv lib/d lib/e new", [["new/d", "new/e"]]),
+])
+def test_transaction_keeps_the_links_that_it_moves(cluster, source, script, expected_links):
+    cluster.publish(source, "app")
+    run_transaction(cluster, get_current_tree(cluster), script, "--force")
+    tree = get_current_tree(cluster)
+    links = list_links(tree)
+    assert len(links) == len(LINKS) and all(names in links for names in expected_links)
+    assert all(os.lstat(tree / name).st_nlink == len(names) for names in links for name in names)
+
+
+@pytest.mark.parametrize("escaped_names", [
+    {"SCHILY.xattr.user.a%3Db %25": "1", "SCHILY.xattr.user.%253D%20": "2"},
+    {"SCHILY.xattr.user.a%3Db%20%25": "1", "LIBARCHIVE.xattr.user.a%3Db%20%25": "MQ",
+     "SCHILY.xattr.user.%253D%2520": "2", "LIBARCHIVE.xattr.user.%253D%2520": "Mg"},
+], ids=["gnu", "bsdtar"])
+def test_escaped_attribute_names_of_an_archive_are_decoded(cluster, tmp_path, escaped_names):
+    with tarfile.open(tmp_path / "a.tar", "w", format=tarfile.PAX_FORMAT) as archive:
+        member = tarfile.TarInfo("file")
+        member.pax_headers = escaped_names
+        archive.addfile(member)
+    cluster.publish(tmp_path / "a.tar", "app")
+    assert list_attributes(get_current_tree(cluster)) == {
+        "file": {"user.a=b %": b"1", "user.%3D%20": b"2"}}
+
+
 def test_concurrent_changes_of_a_directory_s_attributes_conflict_and_rebase(cluster, source):
     cluster.publish(source, "app")
     tree = get_current_tree(cluster)

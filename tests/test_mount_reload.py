@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import ZENITH_BINARY, find_free_port, run_zenith, wait_until
+from harness import Cluster, ZENITH_BINARY, find_free_port, run_zenith, wait_until
 
 
 @pytest.fixture
@@ -113,6 +113,29 @@ def test_upgrade_refuses_the_key_of_another_repository(
     shutil.copy(cluster.trust_key, options["trust"])
     run_zenith("reload", mount.path)
     assert_mount_follows(cluster, mount)
+
+
+@pytest.mark.parametrize("old_binary", ["0.1.0", "0.2.0", "0.5.0"], indirect=True)
+def test_listing_and_inode_numbers_outlast_a_downgrade(tmp_path, old_binary):
+    names = [f"name{index:04}" for index in range(1500)]
+    with contextlib.closing(Cluster(tmp_path / "version-1", "--format-version=1")) as cluster:
+        cluster.start_origin()
+        cluster.publish(dict.fromkeys(names, ""), "directory")
+        mount = cluster.start_mount()
+        mount.stop()
+        mount.binary = shutil.copy(ZENITH_BINARY, tmp_path / "zenith")
+        mount.start()
+        inode_number = (mount.path / "directory" / names[0]).stat().st_ino
+        with os.scandir(mount.path / "directory") as listing:
+            listed_names = [next(listing).name]
+            os.rename(shutil.copy(old_binary, tmp_path / "staged"), mount.binary)
+            run_zenith("reload", mount.path,
+                       expected_exit_code=int(old_binary.parent.name == "0.1.0"))
+            assert listed_names + [entry.name for entry in listing] == names
+        os.rename(shutil.copy(ZENITH_BINARY, tmp_path / "staged"), mount.binary)
+        run_zenith("reload", mount.path)
+        assert len({(mount.path / "directory" / name).stat().st_ino for name in names}) == len(names)
+        assert (mount.path / "directory" / names[0]).stat().st_ino == inode_number
 
 
 def test_takeover_needs_neither_the_configuration_nor_the_trust_file(

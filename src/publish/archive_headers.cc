@@ -1,5 +1,7 @@
 #include "publish/archive_headers.h"
 
+#include <absl/functional/function_ref.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
@@ -51,6 +53,21 @@ Status MakeContinuationError() {
       "extract all volumes with tar, and publish the directory");
 }
 
+Status VisitPaxHeaders(std::string_view header_bytes,
+                       absl::FunctionRef<Status(bool is_global, std::string_view body)> visit) {
+  while (header_bytes.size() >= kTarBlockBytes) {
+    const char type = header_bytes[kTypeOffset];
+    if (type == kContinuationType) return MakeContinuationError();
+    if (kExtensionTypes.find(type) == std::string_view::npos) break;
+    const uint64_t size = ReadSize(header_bytes);
+    if (type == 'g' || type == 'x' || type == 'X')
+      ZENITH_RETURN_IF_ERROR(visit(type == 'g', header_bytes.substr(kTarBlockBytes, size)));
+    const uint64_t block_count = 1 + (size + kTarBlockBytes - 1) / kTarBlockBytes;
+    header_bytes.remove_prefix(std::min(header_bytes.size(), block_count * kTarBlockBytes));
+  }
+  return OkStatus();
+}
+
 // Other records are dropped, so that the work for each member is bounded.
 bool IsRelevant(const std::string& keyword) {
   constexpr auto kKeywords = std::to_array<std::string_view>(
@@ -85,22 +102,38 @@ StatusOr<Timestamp> ParsePaxTime(const std::string& value) {
   return Timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)};
 }
 
+Status DecodeAttributeNames(std::string_view header_bytes, ExtendedAttributes& attributes) {
+  const auto has_escape = [](const auto& item) {
+    return item.first.find('%') != std::string::npos;
+  };
+  if (std::ranges::none_of(attributes, has_escape)) return OkStatus();
+  Records records;
+  ZENITH_RETURN_IF_ERROR(VisitPaxHeaders(header_bytes, [&](bool is_global, std::string_view body) {
+    return is_global ? OkStatus() : ParseRecords(body, records);
+  }));
+  constexpr std::string_view kPrefix = "SCHILY.xattr.";
+  ExtendedAttributes decoded;
+  for (const auto& [keyword, value] : records) {
+    if (!keyword.starts_with(kPrefix)) continue;
+    const std::string name = keyword.substr(kPrefix.size());
+    attributes.erase(name);
+    // bsdtar escapes more characters than GNU tar, and writes each attribute twice.
+    decoded.emplace(records.contains("LIBARCHIVE.xattr." + name)
+                        ? PercentDecode(name).value_or(name)
+                        : absl::StrReplaceAll(name, {{"%3D", "="}, {"%25", "%"}}),
+                    value);
+  }
+  decoded.merge(attributes);
+  attributes = std::move(decoded);
+  return OkStatus();
+}
+
 Status GlobalPaxRecords::ApplyToMember(std::string_view header_bytes, Entry& entry) {
   Records own_records;
-  while (header_bytes.size() >= kTarBlockBytes) {
-    const char type = header_bytes[kTypeOffset];
-    if (type == kContinuationType) return MakeContinuationError();
-    if (kExtensionTypes.find(type) == std::string_view::npos) break;
-    const uint64_t size = ReadSize(header_bytes);
-    const std::string_view body = header_bytes.substr(kTarBlockBytes, size);
-    if (type == 'g') {
-      ZENITH_RETURN_IF_ERROR(ParseRecords(body, values_by_keyword_));
-    } else if ((type == 'x' || type == 'X') && !values_by_keyword_.empty()) {
-      ZENITH_RETURN_IF_ERROR(ParseRecords(body, own_records));
-    }
-    const uint64_t block_count = 1 + (size + kTarBlockBytes - 1) / kTarBlockBytes;
-    header_bytes.remove_prefix(std::min(header_bytes.size(), block_count * kTarBlockBytes));
-  }
+  ZENITH_RETURN_IF_ERROR(VisitPaxHeaders(header_bytes, [&](bool is_global, std::string_view body) {
+    if (is_global) return ParseRecords(body, values_by_keyword_);
+    return values_by_keyword_.empty() ? OkStatus() : ParseRecords(body, own_records);
+  }));
   // An empty value deletes a record.
   std::erase_if(values_by_keyword_, [](const auto& record) {
     return record.second.empty() || !IsRelevant(record.first);

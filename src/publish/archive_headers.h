@@ -15,6 +15,10 @@ namespace zenith {
 // Parses the value of a pax record such as mtime.
 StatusOr<Timestamp> ParsePaxTime(const std::string& value);
 
+// Replaces the names in `attributes` that the member's SCHILY.xattr records escape. `header_bytes`
+// are all its header blocks.
+Status DecodeAttributeNames(std::string_view header_bytes, ExtendedAttributes& attributes);
+
 // The global pax records of one archive.
 class GlobalPaxRecords {
  public:

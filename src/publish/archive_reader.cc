@@ -106,7 +106,8 @@ StatusOr<uint32_t> GetPermissions(archive_entry* header) {
   return RestrictModeToNfs4Acl(RestrictModeToAcl(mode, acl), nfs4_acl) & ALLPERMS;
 }
 
-void ReadExtendedAttributes(archive_entry* header, ArchiveMember& member) {
+Status ReadExtendedAttributes(archive_entry* header, std::string_view header_bytes,
+                              ArchiveMember& member) {
   member.has_dropped_attributes = archive_entry_acl_types(header) != 0;
   ExtendedAttributes attributes;
   archive_entry_xattr_reset(header);
@@ -114,15 +115,18 @@ void ReadExtendedAttributes(archive_entry* header, ArchiveMember& member) {
   const void* value = nullptr;
   size_t size = 0;
   while (archive_entry_xattr_next(header, &name, &value, &size) == ARCHIVE_OK) {
-    // Linux lets no program read a user attribute of a symlink.
-    if (IsUserAttribute(ToView(name)) && !member.entry.is_symlink()) {
-      attributes.emplace(name, std::string(static_cast<const char*>(value), size));
-    } else {
-      member.has_dropped_attributes |= IsSignificantAttribute(ToView(name));
-      member.has_unknown_acl |= IsUnknownAclAttribute(ToView(name));
-    }
+    attributes.emplace(ToView(name), std::string(static_cast<const char*>(value), size));
   }
+  ZENITH_RETURN_IF_ERROR(DecodeAttributeNames(header_bytes, attributes));
+  std::erase_if(attributes, [&](const auto& attribute) {
+    // Linux lets no program read a user attribute of a symlink.
+    if (IsUserAttribute(attribute.first) && !member.entry.is_symlink()) return false;
+    member.has_dropped_attributes |= IsSignificantAttribute(attribute.first);
+    member.has_unknown_acl |= IsUnknownAclAttribute(attribute.first);
+    return true;
+  });
   member.entry.SetAttributes(std::move(attributes));
+  return OkStatus();
 }
 
 uint64_t GetDataSize(archive_entry* header) {
@@ -176,7 +180,7 @@ StatusOr<ArchiveMember> ConvertHeader(archive_entry* header, std::string_view he
     if (!permissions.ok()) return AddContext(permissions.status(), Quote(member.path));
     entry.mode = *permissions;
   }
-  ReadExtendedAttributes(header, member);
+  ZENITH_RETURN_IF_ERROR(ReadExtendedAttributes(header, header_bytes, member));
   entry.uid = uid;
   entry.gid = gid;
   entry.mtime = {archive_entry_mtime(header), static_cast<uint32_t>(nanoseconds)};

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/listing_cursor.h"
+#include "catalog/outer_links.h"
 
 namespace zenith {
 namespace {
@@ -64,19 +65,6 @@ std::set<const WorkNode*> FindNewParentsOfMovedEntries(WorkLog& log) {
   return directories;
 }
 
-// Returns the published `link` of `node` for another name, at `path`, or nullopt if that lies
-// outside its anchor.
-std::optional<HardLink> ExtendHardLink(HardLink link, const WorkNode& node, std::string_view path) {
-  TreePath anchor_path = GetBasePath(node);
-  anchor_path.resize(anchor_path.size() -
-                     std::min<size_t>(link.anchor_distance + 1, anchor_path.size()));
-  const std::string prefix = anchor_path.empty() ? "/" : FormatTreePath(anchor_path) + '/';
-  if (!path.starts_with(prefix)) return std::nullopt;
-  link.anchor_distance = std::ranges::count(path.substr(prefix.size()), '/');
-  link.name_count += std::min(node.link_count - 1, UINT32_MAX - link.name_count);
-  return link;
-}
-
 class WorkSource : public Source {
  public:
   WorkSource(WorkLog& log, const TreeReader& reader, EntryPtr base_root, TreePath path)
@@ -93,12 +81,12 @@ class WorkSource : public Source {
       ZENITH_ASSIGN_OR_RETURN(const Entry* published, level.base_children.LoadEntry());
       const bool has_change = level.next_change != level.directory.children.end();
       if (published != nullptr && (!has_change || published->name < level.next_change->first)) {
-        SourceItem item = MakePublishedItem(*published);
+        const Entry entry = *published;
         level.base_children.Advance();
-        return item;
+        return MakeUntouchedItem(entry);
       }
       if (!has_change) {
-        levels_.pop_back();
+        SkipDirectory();
         return SourceItem{.ends_directory = true};
       }
       const auto& [name, child] = *level.next_change++;
@@ -110,7 +98,7 @@ class WorkSource : public Source {
       const std::string path = level.path + '/' + name;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, path));
       item.entry.name = name;
-      if (!item.entry.is_directory()) SetHardLink(*child, path, is_base_name, item);
+      if (!item.entry.is_directory()) SetHardLink(*child, is_base_name, item);
       // Excluding an existing name or a moved entry would remove a published entry. A moved file
       // with new content can be neither omitted nor published, also if it moved with a directory.
       const bool is_moved = is_moved_name || IsMovedEntry(*child);
@@ -121,10 +109,14 @@ class WorkSource : public Source {
     return std::nullopt;
   }
 
-  void SkipDirectory() override { levels_.pop_back(); }
+  void SkipDirectory() override {
+    levels_.pop_back();
+    ancestors_.pop_back();
+  }
 
   void Rewind() override {
     levels_.clear();
+    ancestors_.clear();
     has_started_ = false;
   }
 
@@ -137,6 +129,83 @@ class WorkSource : public Source {
     bool is_moved;  // `directory` or one above it is a moved entry.
   };
 
+  // A directory on the path to the current item.
+  struct Ancestor {
+    std::optional<TreePath> base_path;  // Unset for a new one.
+    // How many of the directories above it are those above its base path, without a gap.
+    uint64_t kept_parent_count = 0;
+  };
+  static constexpr uint64_t kAllParents = UINT32_MAX;
+
+  Ancestor MakeAncestor(std::optional<TreePath> base_path) const {
+    if (ancestors_.empty()) return {std::move(base_path), kAllParents};
+    const Ancestor& parent = ancestors_.back();
+    const bool has_same_parent = base_path && parent.base_path &&
+                                 base_path->size() == parent.base_path->size() + 1 &&
+                                 HasPathPrefix(*base_path, *parent.base_path);
+    return {std::move(base_path), has_same_parent ? parent.kept_parent_count + 1 : 0};
+  }
+
+  Ancestor MakeAncestor(const WorkNode& node) const {
+    return MakeAncestor(log_.HasBaseEntry(node) ? std::optional(GetBasePath(node)) : std::nullopt);
+  }
+
+  // True if a hard link below `directory` has its anchor at another distance than in the base.
+  StatusOr<bool> HasMovedLinks(const Entry& directory, const Ancestor& position) {
+    if (position.kept_parent_count >= kAllParents) return false;
+    ZENITH_ASSIGN_OR_RETURN(const uint64_t height, anchor_scanner_.GetAnchorHeight(directory));
+    return height > position.kept_parent_count;
+  }
+
+  // Keeps the published link of `item`, which is from `base_path`, if its anchor is still above it.
+  // The names that have left their anchor become another file.
+  void MoveHardLink(TreePath base_path, SourceItem& item) const {
+    std::optional<HardLink> link = item.entry.GetMetadata().hard_link;
+    if (!link) return;
+    base_path.resize(base_path.size() -
+                     std::min<size_t>(size_t{link->anchor_distance} + 1, base_path.size()));
+    const auto anchor = std::ranges::find(ancestors_.rbegin(), ancestors_.rend(),
+                                          std::optional(base_path), &Ancestor::base_path);
+    if (anchor != ancestors_.rend()) {
+      link->anchor_distance = anchor - ancestors_.rbegin();
+    } else {
+      item.identity = {ComputeHash(FormatTreePath(base_path)).GetPrefix() | 1,
+                       link->id ^ item.entry.content_hash.GetPrefix()};
+      link.reset();
+    }
+    item.entry.SetHardLink(link);
+  }
+
+  // `entry` is a child of the current directory, and has no node.
+  StatusOr<SourceItem> MakeUntouchedItem(const Entry& entry) {
+    static const WorkNode kUntouchedDirectory;
+    SourceItem item = MakePublishedItem(entry);
+    const Ancestor& parent = ancestors_.back();
+    if (parent.kept_parent_count >= kAllParents || !parent.base_path) return item;
+    const TreePath base_path = JoinTreePaths(*parent.base_path, {&entry.name, 1});
+    MoveHardLink(base_path, item);
+    if (!entry.is_directory()) return item;
+    Ancestor position = MakeAncestor(base_path);
+    ZENITH_ASSIGN_OR_RETURN(const bool has_moved_links, HasMovedLinks(entry, position));
+    if (!has_moved_links) return item;
+    return EnterDirectory(kUntouchedDirectory, levels_.back().path + '/' + entry.name,
+                          std::move(position), std::move(item));
+  }
+
+  StatusOr<SourceItem> EnterDirectory(const WorkNode& node, std::string path, Ancestor position,
+                                      SourceItem item) {
+    if (levels_.size() == kMaxPathDepth) {
+      return InvalidArgumentError("{} is more than {} directory levels deep",
+                                  Quote(FormatTreePath(path_)), kMaxPathDepth);
+    }
+    const bool is_moved = IsMovedEntry(node) || (!levels_.empty() && levels_.back().is_moved);
+    levels_.push_back(
+        {node, std::move(path), node.children.begin(), {reader_, item.entry.listing}, is_moved});
+    ancestors_.push_back(std::move(position));
+    item.is_published = false;
+    return item;
+  }
+
   StatusOr<EntryPtr> LoadBaseEntry(const TreePath& path) const {
     ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, reader_.LookUpPath(base_root_, path));
     if (entry != nullptr) return entry;
@@ -146,6 +215,7 @@ class WorkSource : public Source {
   StatusOr<SourceItem> ReadTopItem() {
     const WorkNode* node = &log_.root();
     for (const std::string& name : path_) {
+      ancestors_.push_back(MakeAncestor(*node));
       const auto child = node->children.find(name);
       if (child == node->children.end()) {
         ZENITH_ASSIGN_OR_RETURN(const EntryPtr unchanged, LoadBaseEntry(path_));
@@ -160,16 +230,18 @@ class WorkSource : public Source {
     return MakeItem(*node, path_.empty() ? "" : FormatTreePath(path_));
   }
 
-  // A published link stays as it is at its name, since the log does not hold its other names.
-  static void SetHardLink(const WorkNode& node, const std::string& path, bool is_base_name,
-                          SourceItem& item) {
-    if (const auto link = item.entry.GetMetadata().hard_link; link && !is_base_name) {
-      item.entry.SetHardLink(ExtendHardLink(*link, node, path));
+  void SetHardLink(const WorkNode& node, bool is_base_name, SourceItem& item) const {
+    if (item.entry.is_hard_link()) MoveHardLink(GetBasePath(node), item);
+    // The link at the published name keeps its count, since the log does not hold its other names.
+    if (auto link = item.entry.GetMetadata().hard_link; link && !is_base_name) {
+      link->name_count += std::min(node.link_count - 1, UINT32_MAX - link->name_count);
+      item.entry.SetHardLink(link);
     }
-    if (!item.entry.is_hard_link() && node.link_count > 1) item.identity = {0, node.id};
+    if (!item.entry.is_hard_link() && !item.identity && node.link_count > 1)
+      item.identity = {0, node.id};
   }
 
-  // Also enters a directory that is new or has changed children.
+  // Also enters a directory that is new, or has changed children or moved links.
   StatusOr<SourceItem> MakeItem(const WorkNode& node, std::string path) {
     SourceItem item;
     Entry& entry = item.entry;
@@ -209,17 +281,14 @@ class WorkSource : public Source {
       entry.extent_pages.clear();
       item.content = std::make_shared<WorkFileContent>(content_path, std::move(path));
       item.is_published = item.has_published_mode = false;
-    } else if (entry.is_directory() && (is_new || !node.children.empty())) {
-      if (levels_.size() == kMaxPathDepth) {
-        return InvalidArgumentError("{} is more than {} directory levels deep",
-                                    Quote(FormatTreePath(path_)), kMaxPathDepth);
-      }
-      const bool is_moved = IsMovedEntry(node) || (!levels_.empty() && levels_.back().is_moved);
-      levels_.push_back(
-          {node, std::move(path), node.children.begin(), {reader_, entry.listing}, is_moved});
-      item.is_published = false;
     }
-    return item;
+    if (!entry.is_directory()) return item;
+    Ancestor position = MakeAncestor(node);
+    if (!is_new && node.children.empty()) {
+      ZENITH_ASSIGN_OR_RETURN(const bool has_moved_links, HasMovedLinks(entry, position));
+      if (!has_moved_links) return item;
+    }
+    return EnterDirectory(node, std::move(path), std::move(position), std::move(item));
   }
 
   WorkLog& log_;
@@ -229,6 +298,8 @@ class WorkSource : public Source {
   const std::set<const WorkNode*> new_parents_of_moved_entries_;
   bool has_started_ = false;
   std::vector<Level> levels_;
+  std::vector<Ancestor> ancestors_;  // From the repository's root to the last of `levels_`.
+  AnchorScanner anchor_scanner_{reader_};
 };
 
 }  // namespace
