@@ -73,3 +73,17 @@ A model found these by repeating each test as its own process, with many process
 - A lookup that should have waited for a paused origin once returned. SIGSTOP takes effect only when one of the process's threads is next
   scheduled to handle it, which is the likely cause, so the harness now waits for the stop.
 - A test of package trees waited for a counter to equal 2, which it could pass between two polls.
+
+## Timeouts on a slow host
+
+One run took twice the usual time, and three tests failed by a timeout.
+
+- Two model checks need about 400 s under ASan, and had 600. The replication tests now have an hour under sanitizers, and start first. Their search is unchanged.
+  Four shards by first move would have run 45% more executions, and breadth-first search and cheaper ASan options each saved 7%.
+- The third held a download for longer than `zenith check` waits, and `check` then reported a purged pack as damage. That was a bug of the product.
+- `test_small_files_prove_their_use_without_requests` searched 7,040 files without a request, which could outlast the mount's 15 s for an idle job.
+  It now reads each file as it finds it, and has cores of its own. Its assertion is unchanged.
+- `.ci/run` first waits for an idle machine, logs each step's contention, and prints the failed assertions last. It keeps `$TMPDIR`, because a longer path
+  would bring the tests' sockets nearer to their limit of 108 bytes.
+
+The scripts of the open bugs run last, since some start hundreds of jobs or publish millions of files. They are not strict: several depend on the load.

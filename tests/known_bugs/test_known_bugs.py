@@ -1,4 +1,4 @@
-"""Runs the script of each open bug, which scripts.txt lists with the bug's id in journal/bugs/.
+"""Runs the script of each open bug. README.md lists them by name.
 
 A script states the correct behaviour in its first lines. It exits with 0 for that behaviour, with 1
 for the bug, and with 2 if its setup fails. The argument `control` leaves the trigger out.
@@ -13,24 +13,29 @@ import pytest
 from harness.processes import PROJECT_ROOT, ZENITH_BINARY
 
 DIRECTORY = Path(__file__).parent
-SCRIPTS = [line.split(maxsplit=1) for line in (DIRECTORY / "scripts.txt").read_text().splitlines()]
-TIMEOUT_SECONDS = 240
+SCRIPTS = sorted(DIRECTORY.glob("scripts/*/[!_]*.py"))
+TIMEOUT_SECONDS = 300
+BUG_EXIT_CODE = 1
+REASON = "listed in README.md"
 
 
-# Not strict, because some of the bugs are races.
-@pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
-@pytest.mark.parametrize("bug_id,script", SCRIPTS)
-def test_bug_is_fixed(bug_id, script):
+def test_readme_lists_every_script():
+    readme = (PROJECT_ROOT / "README.md").read_text()
+    assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in readme] == []
+
+
+# Not strict, because some of the bugs are races, and some setups need an idle machine.
+@pytest.mark.xfail(reason=REASON, strict=False)
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def test_bug_is_fixed(script):
     environment = {
         "ZENITH": str(ZENITH_BINARY),
-        "PYTHONPATH": str(DIRECTORY / "lib"),
+        "PYTHONPATH": f"{DIRECTORY / 'lib'}:{DIRECTORY.parent}",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
-    name, *arguments = script.split()
-    interpreter = "/usr/bin/python3" if name.endswith(".py") else "bash"
-    command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), interpreter, DIRECTORY / name]
-    result = subprocess.run(
-        command + arguments, cwd=PROJECT_ROOT,
-        env={**os.environ, **environment}, stdin=subprocess.DEVNULL
-    )
-    assert result.returncode == 0, f"{bug_id}: {script} exited with {result.returncode}"
+    command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), "/usr/bin/python3", script]
+    result = subprocess.run(command, cwd=PROJECT_ROOT, env={**os.environ, **environment},
+                            stdin=subprocess.DEVNULL)
+    if result.returncode not in (0, BUG_EXIT_CODE):
+        pytest.xfail(f"{REASON}, but its setup has failed with exit code {result.returncode}")
+    assert result.returncode == 0

@@ -22,43 +22,9 @@ from pathlib import Path
 ZENITH = os.path.abspath(os.environ.get("ZENITH", "build/zenith"))
 ALLOCATED_PORTS = set()
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-CONFIRMATION_OPTION = re.compile(r"--(?:force|yes|allow|replace|confirm(?!-timeout))[a-z-]*")
-CLOCK_LIBRARY_SOURCE = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/time.h>
-#include <time.h>
-#include <unistd.h>
-static volatile long long* offset_seconds;
-__attribute__((constructor)) static void map_offset(void) {
-  int descriptor = open(getenv("CLOCK_OFFSET_PATH"), O_RDONLY);
-  offset_seconds = mmap(0, sizeof(*offset_seconds), PROT_READ, MAP_SHARED, descriptor, 0);
-  if (offset_seconds == MAP_FAILED) abort();
-  close(descriptor);
-}
-int clock_gettime(clockid_t clock_id, struct timespec* result) {
-  static int (*get_real_time)(clockid_t, struct timespec*);
-  if (!get_real_time) get_real_time = dlsym(RTLD_NEXT, "clock_gettime");
-  int status = get_real_time(clock_id, result);
-  if (offset_seconds && (clock_id == CLOCK_REALTIME || clock_id == CLOCK_REALTIME_COARSE))
-    result->tv_sec += *offset_seconds;
-  return status;
-}
-int gettimeofday(struct timeval* result, void* time_zone) {
-  struct timespec now;
-  clock_gettime(CLOCK_REALTIME, &now);
-  TIMESPEC_TO_TIMEVAL(result, &now);
-  return 0;
-}
-time_t time(time_t* result) {
-  struct timespec now;
-  clock_gettime(CLOCK_REALTIME, &now);
-  return result ? *result = now.tv_sec : now.tv_sec;
-}
-"""
+CONFIRMATION_OPTION = re.compile(
+    r"--allow [a-z][a-z,-]*[a-z]|--(?:force|yes|allow(?=-)|replace|confirm(?!-timeout))[a-z-]*"
+)
 
 
 def allocate_port():
@@ -91,31 +57,6 @@ def read_text(path):
         return Path(path).read_text()
     except OSError as error:
         return f"errno {error.errno} ({error.strerror})"
-
-
-class ShiftedClock:
-    """The wall clock of the processes that start with self.environment. The system clock is
-    unchanged. Needs cc."""
-
-    def __init__(self, cluster, offset_days):
-        directory = Path(tempfile.mkdtemp(dir=cluster.root, prefix="clock-"))
-        directory.chmod(0o755)
-        self.offset_path, library = directory / "offset", directory / "clock.so"
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library, "-ldl"],
-            input=CLOCK_LIBRARY_SOURCE,
-            text=True,
-            check=True,
-        )
-        self.offset_path.touch()
-        self.set_offset(offset_days)
-        self.environment = dict(
-            os.environ, LD_PRELOAD=str(library), CLOCK_OFFSET_PATH=str(self.offset_path)
-        )
-
-    def set_offset(self, offset_days):
-        with open(self.offset_path, "r+b") as file:
-            file.write(struct.pack("q", offset_days * 86400))
 
 
 class Relay:
@@ -210,23 +151,6 @@ class Server:
     def erase_disk(self):
         shutil.rmtree(self.directory)
 
-    def create_backup(self):
-        shutil.rmtree(f"{self.directory}.backup", ignore_errors=True)
-        shutil.copytree(self.directory, f"{self.directory}.backup")
-
-    def restore_backup(self, in_place=False):
-        """With in_place, state/lock keeps its inode, as after `rsync -a --delete` or a snapshot
-        rollback."""
-        for path in list(self.directory.rglob("*")):
-            if path.is_file() and not (in_place and path == self.directory / "state/lock"):
-                path.unlink()
-        shutil.copytree(
-            f"{self.directory}.backup",
-            self.directory,
-            dirs_exist_ok=True,
-            ignore=shutil.ignore_patterns("lock"),
-        )
-
 
 class Mount:
     """A foreground FUSE mount."""
@@ -281,7 +205,7 @@ def run_setup_change(*arguments):
     that the error names."""
     result = run_zenith(*arguments)
     if result.returncode != 0 and (options := set(CONFIRMATION_OPTION.findall(result.stderr))):
-        result = run_zenith(*arguments, *options)
+        result = run_zenith(*arguments, *(word for option in options for word in option.split()))
     assert (
         result.returncode == 0
     ), f"zenith {arguments[0]} exited with {result.returncode}: {result.stderr}"
