@@ -316,10 +316,10 @@ def test_repeated_import_waits_for_a_confirmation_behind_later_revisions(cluster
                                           expected_exit_code=3)
         run_import(cluster, old, "--tags", "--confirm-timeout=0.1s", expected_exit_code=3)
         cluster.replicas[0].start()
-        assert "revision 3 confirmed" in run_import(cluster, old, "--tags").stdout
+        assert "revision 2 confirmed" in run_import(cluster, old, "--tags").stdout
         cluster.run_publisher_command("tag", "later")
         run_import(cluster, old, "--tags")
-        assert cluster.origin.get_revision() == 4
+        assert cluster.origin.get_revision() == 3
 
 
 def test_import_whose_first_revision_is_lost_is_not_confirmed(cluster, tmp_path, tree):

@@ -221,3 +221,17 @@ def test_id_of_a_tag_on_an_older_revision_does_not_tag_the_current_one(cluster):
         cluster.publish({"tool": build}, "app")
     cluster.run_publisher_command("tag", "stable", "1", *REUSED_ID)
     cluster.run_publisher_command("tag", "stable", "--force", *REUSED_ID, expected_exit_code=1)
+
+
+@pytest.mark.parametrize("command, further_arguments", [
+    (["rm", "app/v1"], ["app/v2"]),
+    (["rm", "app/v1", "--allow=missing-path"], ["app/v2"]),
+    (["rm", "app/v1"], ["--message=other"]),
+])
+def test_id_is_refused_with_further_arguments(cluster, command, further_arguments):
+    cluster.publish({f"v{index}/tool": "tool" for index in range(1, 5)}, "app")
+    for _ in range(2):
+        cluster.run_publisher_command(*command, *REUSED_ID)
+    result = cluster.run_publisher_command(*command, *further_arguments, *REUSED_ID,
+                                           expected_exit_code=1)
+    assert "already names another change" in result.stderr

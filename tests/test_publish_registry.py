@@ -1,5 +1,6 @@
 """`publish docker://IMAGE`, against a static registry on loopback."""
 
+import contextlib
 import fcntl
 import http.server
 import json
@@ -23,6 +24,7 @@ class Registry(http.server.ThreadingHTTPServer):
         self.latest = None
         self.on_blob_request = lambda: None
         self.blob_request_count = 0
+        self.pending_actions = []  # Each runs before one response.
         self.host = f"127.0.0.1:{self.server_port}"
         self.image = f"docker://{self.host}/app"
 
@@ -38,6 +40,8 @@ class Registry(http.server.ThreadingHTTPServer):
 
 class RegistryHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
+        with contextlib.suppress(IndexError):
+            self.server.pending_actions.pop()()
         name = self.path.rpartition("/")[2].replace("latest", self.server.latest)
         self.server.blob_request_count += "/blobs/" in self.path
         if "/blobs/" in self.path:
@@ -58,9 +62,8 @@ class RegistryHandler(http.server.BaseHTTPRequestHandler):
         pass
 
 
-@pytest.fixture
-def registry(cluster, tmp_path, monkeypatch):
-    cluster.start_origin()
+@contextlib.contextmanager
+def serve_registry(tmp_path, monkeypatch):
     with Registry(tmp_path / "layout") as server:
         server.push_image("1")
         configuration = tmp_path / ".config/containers/registries.conf"
@@ -70,8 +73,17 @@ def registry(cluster, tmp_path, monkeypatch):
         monkeypatch.setenv("HOME", str(tmp_path))
         monkeypatch.setenv("TMPDIR", str(tmp_path / "spool"))
         threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def registry(cluster, tmp_path, monkeypatch):
+    cluster.start_origin()
+    with serve_registry(tmp_path, monkeypatch) as server:
         yield server
-        server.shutdown()
 
 
 def read_file(cluster, path):
@@ -153,3 +165,14 @@ def test_recorded_digest_is_that_of_the_content_if_the_tag_moves(cluster, regist
     cluster.run_publisher_command("publish", registry.image + ":latest", "--path=image")
     assert read_file(cluster, HOST_ARCHITECTURE) == "1"
     assert new_digest in read_file(cluster, ".singularity.d/registry-source")
+
+
+@pytest.mark.parametrize("command", [
+    ["publish", "--symlink=image=other"], ["tag", "stable"], ["purge", "other/secret"],
+])
+def test_change_during_the_download_is_a_conflict(cluster, registry, command):
+    cluster.publish({"secret": "secret", "tool": "1"}, "other")
+    registry.pending_actions.append(lambda: cluster.run_publisher_command(*command))
+    cluster.run_publisher_command("publish", registry.image, "--path=image", "--tag=stable",
+                                  "--move-tag", "--allow=change-type", expected_exit_code=4)
+    assert cluster.origin.get_revision() == 2

@@ -3,13 +3,14 @@
 import random
 import signal
 import subprocess
+import threading
 
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
 from harness.browsing import run_reader_command
 from harness.fault_relay import COMMIT_REQUEST_TYPE, QUERY_REQUEST_TYPE, FaultRelay
-from harness.repositories import get_status, wait_until_ready
+from harness.repositories import find_largest_object, get_status, wait_until_ready
 from harness.stored_copies import list_copies
 from harness.transactions import EXIT_CONFLICT
 
@@ -92,13 +93,16 @@ def test_committed_publish_is_confirmed_after_a_purge_and_a_restart(cluster, tmp
     assert "revision 2 confirmed" in result.stdout
 
 
-def test_copy_from_before_a_purge_needs_force(cluster, tmp_path):
+@pytest.mark.parametrize("restarts_origin", [False, True])
+def test_copy_from_before_a_purge_needs_force(cluster, tmp_path, restarts_origin):
     cluster.start_origin()
     source = write_tree(tmp_path / "source", {"etc/licence": SECRET, "tool.so": LIBRARY})
     cluster.publish(source, "app")
-    purge_secret(cluster, restarts_origin=True)
-    arguments = ["publish", write_tree(source, {"hotfix": "1"}), "--path=app", "--base-revision=1"]
+    purge_secret(cluster, restarts_origin)
+    write_tree(source, {"hotfix": random.Random(3).randbytes(2 << 20)})
+    arguments = ["publish", source, "--path=app", "--base-revision=1"]
     cluster.run_publisher_command(*arguments, expected_exit_code=EXIT_CONFLICT)
+    assert list_copies(cluster.origin.directory, SECRET.encode()) == []
     (source / "etc/licence").unlink()
     cluster.run_publisher_command(*arguments, "--force")
     assert list_secret_paths(cluster) == []
@@ -167,3 +171,54 @@ def test_origin_reports_no_purge_while_a_session_holds_its_pack(cluster, tmp_pat
     else:
         cluster.publish(source, "again")
     wait_until(lambda: get_status(origin)["purge_revision"] > 0, "the report of the purge")
+
+
+def test_repeated_publish_uploads_nothing_after_a_purge(cluster, tmp_path):
+    origin = cluster.start_origin()
+    source = write_tree(tmp_path / "source", {"etc/licence": SECRET, "tool.so": LIBRARY * 2})
+    cluster.publish(source, "app", "--publish-id=release")
+    purge_secret(cluster, restarts_origin=False)
+    write_tree(source, {"hotfix": random.Random(3).randbytes(2 << 20)})
+    cluster.run_publisher_command("publish", source, "--path=app", "--publish-id=release",
+                                  expected_exit_code=1)
+    assert list_copies(origin.directory, SECRET.encode()) == []
+
+
+def test_publish_that_overlaps_a_quick_purge_is_a_conflict(cluster, tmp_path):
+    cluster.start_origin()
+    cluster.publish({"etc/licence": SECRET, "tool": "1"}, "app")
+
+    def purge_before_commit(forward):
+        cluster.run_publisher_command("purge", "app/etc/licence", "--quick")
+        return forward()
+
+    source = write_tree(tmp_path / "source", {"settings": f"licence={SECRET}"})
+    run_around(cluster, COMMIT_REQUEST_TYPE, purge_before_commit, "publish", source, "--path=next",
+               expected_exit_code=EXIT_CONFLICT)
+
+
+def test_repack_that_misses_a_purged_pack_is_a_conflict(cluster):
+    cluster.start_origin()
+    files = {f"lib/{index:02}": random.Random(index).randbytes(20_000) for index in range(40)}
+    cluster.publish({**files, "etc/licence": SECRET}, "app")
+    cluster.run_publisher_command("rm", *(f"app/{path}" for path in list(files)[::2]))
+    pack_path = "/" + str(find_largest_object(cluster.origin).relative_to(cluster.origin.directory))
+    purge_lock = threading.Lock()
+
+    with FaultRelay(cluster.origin.port) as relay:
+        def purge_before_download(_, forward):
+            with purge_lock:
+                if pack_path in relay.paths and list_secret_paths(cluster):
+                    purge_secret(cluster, restarts_origin=False)
+            return forward()
+
+        relay.intercept = purge_before_download
+        run_zenith("repack", relay.url, "app", "--key", cluster.publisher_key,
+                   expected_exit_code=EXIT_CONFLICT)
+
+
+def test_purge_with_a_report_of_many_megabytes_succeeds(cluster):
+    cluster.start_origin()
+    path = "/".join(["d" * 249] * 36)
+    cluster.publish({f"copy{index}": SECRET for index in range(1000)}, path)
+    cluster.run_publisher_command("purge", f"{path}/copy0", "--json", "--timeout=10m")

@@ -80,3 +80,12 @@ def test_bad_lifetime_changes_nothing(tagged_cluster, command, message):
     result = tagged_cluster.run_publisher_command(*command, expected_exit_code=None)
     assert result.returncode != 0 and message in result.stderr
     assert list_tags(tagged_cluster) == {"stable": 1}
+
+
+def test_lifetime_is_extended_but_not_shortened_without_move_tag(tagged_cluster):
+    tagged_cluster.run_publisher_command("tag", "campaign", 1, "--tag-lifetime=1ms")
+    wait_for_expiry(tagged_cluster, ["campaign"])
+    tagged_cluster.run_publisher_command("tag", "campaign", 1, "--tag-lifetime=30d")
+    tagged_cluster.run_publisher_command("tag", "campaign", 1, "--tag-lifetime=1ms",
+                                         expected_exit_code=1)
+    assert run_gc(tagged_cluster)["expired_tags"] == []

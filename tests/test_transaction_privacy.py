@@ -39,6 +39,12 @@ def test_rebase_does_not_widen_the_mode_of_a_rewritten_file(cluster, release, ol
     assert rebase_rewritten_file(cluster, release, *scripts)[0] == 0o100600
 
 
+@pytest.mark.parametrize("old_mode, expected_mode", [("644", 0o100755), ("640", 0o100750)])
+def test_rebase_keeps_a_new_execute_bit_for_readers(cluster, release, old_mode, expected_mode):
+    scripts = [f"touch etc/new; chmod {old_mode} etc/config", "chmod 755 etc/config"]
+    assert rebase_rewritten_file(cluster, release, *scripts)[0] == expected_mode
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change owners")
 def test_rebase_keeps_the_owner_of_a_rewritten_private_file(cluster, release):
     scripts = ["chmod 640 etc/config; chown 2001:3001 etc/config", "chown 2002:3002 etc/config"]

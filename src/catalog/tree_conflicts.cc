@@ -191,12 +191,27 @@ StatusOr<Conflict> FindMergeConflict(const TreeReader& reader, const EntryPtr& b
   return conflict;
 }
 
+StatusOr<bool> WasRenewed(const TreeReader& reader, const EntryPtr& base_root,
+                          const EntryPtr& head_root, const TreePath& path,
+                          const DirectoryHistory& history) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, reader.LookUpPath(base_root, path));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr head, reader.LookUpPath(head_root, path));
+  if (base == nullptr || head == nullptr) return false;
+  if (base->mtime != head->mtime) return true;
+  return history.WasReplaced(path, base->is_directory());
+}
+
 }  // namespace
 
 StatusOr<Conflict> FindConflict(const TreeReader& reader, const EntryPtr& base_root,
                                 const EntryPtr& head_root, const Operation& operation,
                                 const EntryPtr& content, const DirectoryHistory& history) {
   const bool is_merge = operation.type == Operation::Type::kMerge;
+  if (operation.type == Operation::Type::kRemove) {
+    ZENITH_ASSIGN_OR_RETURN(const bool is_renewed,
+                            WasRenewed(reader, base_root, head_root, operation.path, history));
+    if (is_renewed) return operation.path;
+  }
   EntryPtr base = base_root;
   EntryPtr head = head_root;
   TreePath path;

@@ -1,6 +1,8 @@
 // Decides whether an operation conflicts with the changes that were committed since its base
 // revision. A new type, mode, owner or content is a change. A new mtime is one only for a merge,
-// and never for a directory, which gets one whenever it gains or loses an entry.
+// and never for a directory, which gets one whenever it gains or loses an entry. A removal may
+// depend on the age of its path, so for it any new mtime of that entry is a change, as is an equal
+// replacement.
 #pragma once
 
 #include <optional>

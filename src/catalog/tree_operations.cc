@@ -37,8 +37,13 @@ class OperationApplier {
 
  private:
   Status CheckForConflicts(std::span<const Operation> operations, const EntryPtr& head_root) {
-    if (!context_.detects_conflicts || context_.base_root == context_.head.root) return OkStatus();
-    if (std::ranges::count(operations, Type::kMerge, &Operation::type) != 0) {
+    if (!context_.detects_conflicts) return OkStatus();
+    const auto has_type = [&](Type type) {
+      return std::ranges::count(operations, type, &Operation::type) != 0;
+    };
+    const bool is_same_tree = context_.base_root == context_.head.root;
+    if ((has_type(Type::kMerge) && !is_same_tree) ||
+        (has_type(Type::kRemove) && context_.base_revision < context_.head.revision)) {
       ZENITH_ASSIGN_OR_RETURN(history_,
                               DirectoryHistory::Load(reader_, context_.head, context_.base_revision,
                                                      context_.base_root));
@@ -145,7 +150,7 @@ class OperationApplier {
   const TreeOperationContext& context_;
   const TreeReader& reader_;
   TreeEditor editor_;
-  DirectoryHistory history_;  // Empty unless a merge needs it.
+  DirectoryHistory history_;  // Empty unless a merge or a removal needs it.
   EntryPtr base_root_;
   Entry root_;
   EditBatch batch_;  // Not yet applied to root_.

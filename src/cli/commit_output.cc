@@ -8,6 +8,11 @@
 #include "cli/record_output.h"
 
 namespace zenith {
+namespace {
+
+constexpr int kMaxAttemptCount = 5;
+
+}  // namespace
 
 void AddOriginTrustOptions(Command& command, OriginTrustOptions& options) {
   options.persists_record = true;
@@ -71,6 +76,23 @@ void AddReviewOptions(Command& command, ReviewOptions& options) {
                           "A message for `zenith log` to show");
 }
 
+StatusOr<int> RunAttempts(CommitOptions& options, absl::FunctionRef<StatusOr<int>()> attempt,
+                          absl::FunctionRef<bool(const Status&)> can_repeat) {
+  OriginClientOptions& client = options.client;
+  if (client.command == nullptr) client.command = std::make_shared<CommandState>();
+  StatusOr<int> result = attempt();
+  bool may_be_applied = false;
+  for (int count = 1; count < kMaxAttemptCount && !result.ok() && can_repeat(result.status());
+       ++count) {
+    fmt::print(stderr, "starting over: {}\n", result.status());
+    may_be_applied |= absl::IsUnknown(result.status());
+    client.publish_id = client.command->publish_id;
+    result = attempt();
+  }
+  if (result.ok() || !may_be_applied || absl::IsUnknown(result.status())) return result;
+  return MakeUnknownOutcomeError(result.status(), client.publish_id);
+}
+
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
                                                      std::vector<TreePath> paths) {
   ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
@@ -79,6 +101,12 @@ StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& option
   client_options.trust.default_root_path = GetDefaultRootPath(options.key_path);
   client_options.paths = std::move(paths);
   return OriginClient::Begin(std::move(client_options), key);
+}
+
+StatusOr<std::unique_ptr<OriginClient>> BeginCommand(CommitOptions& options,
+                                                     std::vector<TreePath> paths) {
+  options.client.command = std::make_shared<CommandState>();
+  return BeginSession(options, std::move(paths));
 }
 
 StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& name) {
@@ -112,17 +140,27 @@ int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, b
   return kExitUnconfirmed;
 }
 
-int PrintUnchangedResult(const OriginClient& client, const CommitOptions& options,
-                         nlohmann::json details) {
-  if (!options.json) {
+StatusOr<int> ConfirmAndPrintUnchanged(OriginClient& client, const CommitOptions& options,
+                                       nlohmann::json details) {
+  const bool is_dry_run = options.client.dry_run;
+  const uint64_t revision = client.base_manifest().revision;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_confirmed,
+                          is_dry_run ? false : client.ConfirmBaseRevision());
+  if (options.json) {
+    details.update({{"revision", revision},
+                    {"confirmed", is_confirmed},
+                    {"changed", false},
+                    {"dry_run", is_dry_run}});
+    fmt::print("{}\n", SerializeJson(details));
+  } else {
     fmt::print("nothing to change; no revision was made\n");
-    return 0;
   }
-  details.update({{"revision", client.base_manifest().revision},
-                  {"changed", false},
-                  {"dry_run", options.client.dry_run}});
-  fmt::print("{}\n", SerializeJson(details));
-  return 0;
+  if (is_dry_run || is_confirmed) return 0;
+  fmt::print(stderr,
+             "warning: too few replicas confirm that the origin's revision {} is the current one; "
+             "repeat the command to wait again\n",
+             revision);
+  return kExitUnconfirmed;
 }
 
 StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json) {

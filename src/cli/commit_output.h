@@ -1,6 +1,8 @@
 // The options and the output that every subcommand that commits a revision shares.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -31,9 +33,20 @@ void AddGuardOptions(Command& command, LossGuardOptions& options);
 // Adds those and --message, for a command that changes the tree.
 void AddReviewOptions(Command& command, ReviewOptions& options);
 
+// Runs a command whose `attempt` begins its sessions with `options`, which thus share one
+// CommandState. While `can_repeat` accepts its error, `attempt` runs again with the same publish
+// id.
+StatusOr<int> RunAttempts(CommitOptions& options, absl::FunctionRef<StatusOr<int>()> attempt,
+                          absl::FunctionRef<bool(const Status&)> can_repeat = IsDecisionOutdated);
+
 // Loads the key and begins a session that will write `paths`. Calls IgnoreOutputErrors, except for
 // a dry run.
 StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& options,
+                                                     std::vector<TreePath> paths = {});
+
+// Like BeginSession, for a command that reads input before RunAttempts. The later sessions with
+// `options` share the CommandState of this one.
+StatusOr<std::unique_ptr<OriginClient>> BeginCommand(CommitOptions& options,
                                                      std::vector<TreePath> paths = {});
 
 // Returns the revision that `name`, a number or a tag, stands for in the base revision of `origin`.
@@ -45,9 +58,10 @@ StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& 
 int PrintCommitResult(const CommitReply& reply, const std::string& publish_id, bool json,
                       nlohmann::json details = nlohmann::json::object());
 
-// Like PrintCommitResult, for a command that has found nothing to commit.
-int PrintUnchangedResult(const OriginClient& client, const CommitOptions& options,
-                         nlohmann::json details = nlohmann::json::object());
+// Like PrintCommitResult, for a command that has found nothing to commit. It waits until the
+// revision in which the command has found that is confirmed.
+StatusOr<int> ConfirmAndPrintUnchanged(OriginClient& client, const CommitOptions& options,
+                                       nlohmann::json details = nlohmann::json::object());
 
 // Commits `operations`, which need no upload, prints the result and returns the exit code.
 StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operations, bool json);

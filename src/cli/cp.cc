@@ -45,7 +45,8 @@ const CommandRegistration kRegistration(
       command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample(
           "zenith cp http://origin:8000 /nightly/monday /releases/2.0 --key publisher.key");
-      command.SetActionWithExitCode([options] { return RunCopy(*options); });
+      command.SetActionWithExitCode(
+          [options] { return RunAttempts(options->commit, [&] { return RunCopy(*options); }); });
     });
 
 }  // namespace

@@ -107,13 +107,14 @@ Status CheckSelection(const ExpireOptions& options, size_t expired_count, size_t
 
 StatusOr<Selection> SelectEntries(const ExpireOptions& options, const DraftStore& store) {
   if (!options.commit.client.publish_id.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(const auto paths, FindAppliedRemovals(store.origin()));
-    if (paths) {
+    ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedRemovals(store.origin()));
+    if (applied) {
+      const std::vector<TreePath>& paths = applied->paths;
       const auto is_child = [&](const TreePath& path) {
         return path.size() == options.directory_path.size() + 1 &&
                HasPathPrefix(path, options.directory_path);
       };
-      if (!paths->empty() && std::ranges::all_of(*paths, is_child)) return Selection{*paths};
+      if (!paths.empty() && std::ranges::all_of(paths, is_child)) return Selection{paths};
       return AlreadyExistsError("publish id {} already names another change",
                                 options.commit.client.publish_id);
     }
@@ -157,23 +158,24 @@ nlohmann::json ReportSelection(const ExpireOptions& options, const Selection& se
   return details;
 }
 
-StatusOr<int> RunExpire(ExpireOptions& options) {
+StatusOr<int> RunExpire(const ExpireOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const auto origin,
                           BeginSession(options.commit, {options.directory_path}));
   ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, options.review.guard.absolute_paths));
   const DraftStore store(*origin);
   ZENITH_ASSIGN_OR_RETURN(const Selection selection, SelectEntries(options, store));
   if (selection.expired_paths.empty()) {
-    return PrintUnchangedResult(*origin, options.commit, ReportSelection(options, selection));
+    return ConfirmAndPrintUnchanged(*origin, options.commit, ReportSelection(options, selection));
   }
   std::vector<Operation> operations;
   for (const TreePath& path : selection.expired_paths) {
     operations.push_back(Operation::MakeRemove(path));
   }
   // The selection has applied the rules, with a complete search for symlinks.
-  options.review.guard.allowed_rules = GuardRuleSet::MakeAll();
-  ZENITH_ASSIGN_OR_RETURN(CommitReply reply, ReviewAndCommit(store, std::move(operations), {},
-                                                             options.review, nullptr));
+  ReviewOptions review = options.review;
+  review.guard.allowed_rules = GuardRuleSet::MakeAll();
+  ZENITH_ASSIGN_OR_RETURN(CommitReply reply,
+                          ReviewAndCommit(store, std::move(operations), {}, review, nullptr));
   return PrintCommitResult(reply, origin->publish_id(), options.commit.json,
                            ReportSelection(options, selection));
 }
@@ -218,7 +220,8 @@ void DefineExpireCommand(Command& command) {
       "zenith expire http://origin:8000 images --match '*.sif' --older-than 30d --keep-last 2 "
       "--key publisher.key");
   command.SetValidator([options] { return ValidateOptions(*options); });
-  command.SetActionWithExitCode([options] { return RunExpire(*options); });
+  command.SetActionWithExitCode(
+      [options] { return RunAttempts(options->commit, [&] { return RunExpire(*options); }); });
 }
 
 const CommandRegistration kRegistration("expire",

@@ -16,9 +16,8 @@ namespace zenith {
 namespace {
 
 struct GcCommandOptions {
-  GcOptions gc;
-  std::string key_path;
-  bool json = false;
+  CommitOptions commit;
+  GcOptions gc;  // Without its client.
 };
 
 void PrintJson(const GcResult& result, bool is_dry_run) {
@@ -60,21 +59,24 @@ void PrintText(const GcResult& result, bool is_dry_run) {
 }
 
 StatusOr<GcResult> CollectTarget(const GcCommandOptions& options) {
-  const std::string& target = options.gc.client.url;
-  if (!IsUrl(target)) {
-    ZENITH_RETURN_IF_ERROR(CheckDirectoryOwner(target));
-    return RunLocalGc(target, options.gc);
-  }
-  ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(options.key_path));
+  const CommitOptions& commit = options.commit;
   GcOptions gc_options = options.gc;
-  gc_options.client.trust.default_root_path = GetDefaultRootPath(options.key_path);
+  gc_options.client = commit.client;
+  if (!IsUrl(commit.client.url)) {
+    ZENITH_RETURN_IF_ERROR(CheckDirectoryOwner(commit.client.url));
+    return RunLocalGc(commit.client.url, gc_options);
+  }
+  ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, PrivateKey::Load(commit.key_path));
+  gc_options.client.trust.default_root_path = GetDefaultRootPath(commit.key_path);
+  gc_options.client.publish_id.clear();  // It may commit twice, and selects anew in each attempt.
   return RunRemoteGc(gc_options, key);
 }
 
 StatusOr<int> RunGc(const GcCommandOptions& options) {
-  if (!options.gc.client.dry_run) IgnoreOutputErrors();
+  const bool is_dry_run = options.commit.client.dry_run;
+  if (!is_dry_run) IgnoreOutputErrors();
   ZENITH_ASSIGN_OR_RETURN(const GcResult result, CollectTarget(options));
-  (options.json ? PrintJson : PrintText)(result, options.gc.client.dry_run);
+  (options.commit.json ? PrintJson : PrintText)(result, is_dry_run);
   if (!result.warning.empty()) fmt::print(stderr, "zenith gc: {}\n", result.warning);
   if (result.is_confirmed) return 0;
   fmt::print(stderr, "zenith gc: too few replicas serve revision {} yet\n", result.revision);
@@ -83,12 +85,13 @@ StatusOr<int> RunGc(const GcCommandOptions& options) {
 
 void DefineGcCommand(Command& command) {
   auto options = std::make_shared<GcCommandOptions>();
-  OriginClientOptions& client = options->gc.client;
+  OriginClientOptions& client = options->commit.client;
   command
       .AddOption("TARGET", client.url,
                  "URL of the origin or a replica, or the directory of a stopped one")
       .SetRequired();
-  command.AddOption("--key", options->key_path, "Private key of a publisher of the whole tree")
+  command
+      .AddOption("--key", options->commit.key_path, "Private key of a publisher of the whole tree")
       .SetValueName("FILE");
   AddOriginTrustOptions(command, client.trust);
   RequireUnit(command.AddOption(
@@ -102,15 +105,16 @@ void DefineGcCommand(Command& command) {
                     "How long to retry an unreachable node");
   command.AddOption("--confirm-timeout", client.confirm_timeout,
                     "How long to wait for the replicas");
-  command.AddFlag("--json", options->json, "Print the result as JSON");
+  command.AddFlag("--json", options->commit.json, "Print the result as JSON");
   command.EnableConfigFile();
   command.AddExample("zenith gc http://origin:8000 --key publisher.key --dry-run");
   command.AddExample("zenith gc http://replica1:8000 --key publisher.key --grace 0");
   command.SetValidator([options] {
-    if (!IsUrl(options->gc.client.url) || !options->key_path.empty()) return OkStatus();
+    if (!IsUrl(options->commit.client.url) || !options->commit.key_path.empty()) return OkStatus();
     return InvalidArgumentError("--key is required with a URL");
   });
-  command.SetActionWithExitCode([options] { return RunGc(*options); });
+  command.SetActionWithExitCode(
+      [options] { return RunAttempts(options->commit, [&] { return RunGc(*options); }); });
 }
 
 const CommandRegistration kRegistration("gc", "Expire old revisions and delete unreachable objects",

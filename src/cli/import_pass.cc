@@ -20,23 +20,19 @@ class ImportPass {
     ZENITH_ASSIGN_OR_RETURN(const RepositoryManifest manifest, client_.FetchVerifiedManifest());
     ZENITH_RETURN_IF_ERROR(CheckName(manifest.name));
     ImportPlan plan;
-    std::optional<ImportBase> last_import;
     ZENITH_RETURN_IF_ERROR(
         ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
           ZENITH_ASSIGN_OR_RETURN(
               plan, PlanImport(cache_, manifest, store, base, options_.path, options_.has_tags));
+          plan_revision_ = store.origin().base_manifest().revision;
           if (!plan.steps.empty() || !base.source || !repeats_last_commit) return OkStatus();
           fmt::print(stderr, "revision {} of {} is imported already{}\n", base.source->revision,
                      Quote(manifest.name),
                      base.source->revision > manifest.revision
                          ? fmt::format(", and the server has only {}", manifest.revision)
                          : "");
-          last_import = base;
-          return OkStatus();
+          return plan.tag_operations.empty() ? ConfirmImport(store.origin()) : OkStatus();
         }));
-    if (last_import && !options_.run.commit.client.dry_run) {
-      ZENITH_RETURN_IF_ERROR(WaitForConfirmation(*last_import, plan.last_publish_id));
-    }
     for (const ImportStep& step : plan.steps) ZENITH_RETURN_IF_ERROR(ImportRevision(step));
     ZENITH_RETURN_IF_ERROR(CommitTags(plan.tag_operations));
     return ImportResult{exit_code_, std::move(plan.problems)};
@@ -76,6 +72,16 @@ class ImportPass {
         "intended, add {}",
         Quote(FormatTreePath(*base.changed_path)), GetRuleName(GuardRule::kOverwrite),
         FormatAllowOption(GuardRule::kOverwrite));
+  }
+
+  Status ConfirmImport(OriginClient& origin) {
+    const CommitOptions& commit = options_.run.commit;
+    ZENITH_RETURN_IF_ERROR(
+        RecordExitCode(ConfirmAndPrintUnchanged(origin, commit, {{"already_applied", true}})));
+    if (exit_code_ == 0 && !commit.json && !commit.client.dry_run) {
+      fmt::print("revision {} confirmed\n", origin.base_manifest().revision);
+    }
+    return OkStatus();
   }
 
   Status HandleDefect(const std::string& path, const std::string& defect) {
@@ -182,48 +188,9 @@ class ImportPass {
     run.publish.review.message = source.FormatMessage();
     const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
+      for (const std::string& tag : step.tags)
+        ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(store.origin(), tag, plan_revision_));
       return OpenRevisionSource(std::move(context), {source.root_catalog});
-    };
-    return RecordExitCode(
-        RunPublish(run, PathChange{.path = options_.path, .open_source = open_source}));
-  }
-
-  // Waits until `base` and the later commits of the import, up to `last_publish_id`, are confirmed.
-  Status WaitForConfirmation(const ImportBase& base, const std::string& last_publish_id) {
-    CommitOptions commit = options_.run.commit;
-    commit.client.publish_id = base.record.publish_id;
-    ZENITH_ASSIGN_OR_RETURN(auto origin, BeginSession(commit, {options_.path}));
-    ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(*origin, origin->base_manifest()));
-    if (record && record->revision == origin->base_manifest().revision) {
-      return RepeatCommit(*origin, base);
-    }
-    // After other commits, the operations may differ. A commit without an effect follows instead,
-    // which later passes repeat.
-    const std::string id_prefix = GetPublishIdPrefix(options_.path) + "confirm-";
-    commit.client.publish_id = last_publish_id.starts_with(id_prefix)
-                                   ? last_publish_id
-                                   : id_prefix + EncodeHex(GenerateRandomBytes(8));
-    ZENITH_ASSIGN_OR_RETURN(origin, BeginSession(commit));
-    const Operation operation = Operation::MakeSetTag(GetImportTag(options_.path),
-                                                      base.record.revision, /*overwrite=*/false);
-    return RecordExitCode(CommitAndPrint(*origin, {operation}, commit.json));
-  }
-
-  // The origin recognizes the publish id and the operations, and reads none of their content.
-  Status RepeatCommit(OriginClient& origin, const ImportBase& base) {
-    const DraftStore store(origin);
-    ZENITH_ASSIGN_OR_RETURN(
-        const auto index,
-        RevisionIndex::Open(store.reader(), origin.base_manifest().revision_index));
-    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(base.record));
-    PublishRunOptions run = MakeRunOptions();
-    run.commit.client.publish_id = base.record.publish_id;
-    for (const RecordedOperation& operation : log.operations) {
-      if (operation.type == Operation::Type::kSetTag) run.publish.tags.push_back(operation.tag);
-    }
-    const auto open_source = [&](const DraftStore& draft) -> StatusOr<std::unique_ptr<Source>> {
-      return OpenRevisionSource({cache_, draft.reader(), base, [](auto&...) { return OkStatus(); }},
-                                {base.source->root_catalog});
     };
     return RecordExitCode(
         RunPublish(run, PathChange{.path = options_.path, .open_source = open_source}));
@@ -233,10 +200,13 @@ class ImportPass {
     while (!operations.empty()) {
       const auto batch = operations.first(std::min(operations.size(), kMaxOperationCount));
       operations = operations.subspan(batch.size());
-      const CommitOptions commit = MakeRunOptions().commit;
-      ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit));
-      ZENITH_RETURN_IF_ERROR(
-          RecordExitCode(CommitAndPrint(*origin, {batch.begin(), batch.end()}, commit.json)));
+      CommitOptions commit = MakeRunOptions().commit;
+      ZENITH_RETURN_IF_ERROR(RecordExitCode(RunAttempts(commit, [&]() -> StatusOr<int> {
+        ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit));
+        for (const Operation& next : batch)
+          ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(*origin, next.tag, plan_revision_));
+        return CommitAndPrint(*origin, {batch.begin(), batch.end()}, commit.json);
+      })));
     }
     return OkStatus();
   }
@@ -245,6 +215,8 @@ class ImportPass {
   const ObjectClient& client_;
   ObjectCache cache_;
   absl::flat_hash_set<uint64_t> omitted_path_hashes_;
+  // Each commit has a later start revision, since when alone the origin detects changes of tags.
+  uint64_t plan_revision_ = 0;
   int exit_code_ = 0;
 };
 

@@ -146,10 +146,13 @@ StatusOr<int> TryToChangeKeyList(CommitOptions options, const KeyListEdit& edit)
 }  // namespace
 
 StatusOr<int> ChangeKeyList(const CommitOptions& options, const KeyListEdit& edit) {
-  for (int attempt = 1;; ++attempt) {
-    StatusOr<int> exit_code = TryToChangeKeyList(options, edit);
-    if (!absl::IsAborted(exit_code.status()) || attempt == kMaxAttemptCount) return exit_code;
-  }
+  CommitOptions repeated_options = options;
+  return RunAttempts(repeated_options, [&] {
+    for (int attempt = 1;; ++attempt) {
+      StatusOr<int> exit_code = TryToChangeKeyList(repeated_options, edit);
+      if (!absl::IsAborted(exit_code.status()) || attempt == kMaxAttemptCount) return exit_code;
+    }
+  });
 }
 
 }  // namespace zenith

@@ -47,16 +47,21 @@ std::string FormatContentOptions(const PublishCommandOptions& options) {
 }
 
 StatusOr<int> PublishRegistryImage(PublishCommandOptions& options, const TreePath& path) {
+  // What others commit during the download must conflict.
+  ZENITH_RETURN_IF_ERROR(BeginCommand(options.commit, {path}).status());
   ZENITH_ASSIGN_OR_RETURN(const auto image,
                           RegistryImage::Resolve(options.source, options.image.platform));
   const auto format_provenance = [&] {
     return image->FormatProvenance() + FormatContentOptions(options);
   };
   if (options.skips_unchanged_image) {
-    ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
-    ZENITH_ASSIGN_OR_RETURN(const bool is_unchanged,
-                            HasProvenance(*origin, path, format_provenance()));
-    if (is_unchanged) return PrintUnchangedResult(*origin, options.commit);
+    bool is_unchanged = false;
+    StatusOr<int> exit_code = RunAttempts(options.commit, [&]() -> StatusOr<int> {
+      ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
+      ZENITH_ASSIGN_OR_RETURN(is_unchanged, HasProvenance(*origin, path, format_provenance()));
+      return is_unchanged ? ConfirmAndPrintUnchanged(*origin, options.commit) : 0;
+    });
+    if (is_unchanged || !exit_code.ok()) return exit_code;
   }
   ZENITH_ASSIGN_OR_RETURN(options.source, image->DownloadLayout());
   options.image.provenance = format_provenance();

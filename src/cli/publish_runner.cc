@@ -10,7 +10,6 @@
 #include "base/file_descriptor.h"
 #include "base/thread_pool.h"
 #include "catalog/purge_list.h"
-#include "catalog/revision_index.h"
 #include "cli/lifetime_option.h"
 #include "cli/mount_arguments.h"
 
@@ -27,7 +26,6 @@ void ReserveFileDescriptors(int count) {
       fcntl(root.get(), F_DUPFD_CLOEXEC, std::min(count, getdtablesize()) - 1));
 }
 
-constexpr int kMaxAttemptCount = 5;
 constexpr int kMaxDefaultThreadCount = 32;
 
 void AddChangeOption(Command& command, PublishRunOptions& options, PathChange::Type type,
@@ -190,56 +188,27 @@ Status CheckNoChangeIsDiscarded(const std::vector<PathChange>& changes) {
   return OkStatus();
 }
 
-// A takeover drops the unconfirmed revisions, of which `revision` may be one. Returns the newest
-// revision up to it, or else `revision`.
-StatusOr<uint64_t> FindSurvivingBase(OriginClient& origin, uint64_t revision) {
-  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
-  ZENITH_ASSIGN_OR_RETURN(const auto index,
-                          RevisionIndex::Open(reader, origin.base_manifest().revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
-  const auto later = std::ranges::upper_bound(records, revision, {}, &RevisionRecord::revision);
-  return later == records.begin() ? revision : std::prev(later)->revision;
-}
-
-// What the attempts of one command pass on.
-struct AttemptHistory {
-  std::optional<uint64_t> base_revision;  // Unless the user has named one.
-  bool has_changed_origin = false;        // In the last attempt.
-};
-
-StatusOr<int> AttemptPublish(PublishRunOptions& options,
-                             const std::optional<PathChange>& main_change, MonotonicTime start,
-                             AttemptHistory& history) {
-  const PublishOptions& publish = options.publish;
+StatusOr<int> AttemptPublish(const PublishRunOptions& options,
+                             const std::optional<PathChange>& main_change, MonotonicTime start) {
+  PublishOptions publish = options.publish;
   std::vector<TreePath> paths;
   for (const PathChange& change : publish.changes) paths.push_back(change.path);
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, std::move(paths)));
   ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, publish.review.guard.absolute_paths));
-  OriginClientOptions& client = options.commit.client;
-  client.publish_id = origin->publish_id();
-  if (!client.purge_revision) client.purge_revision = origin->base_manifest().purge_revision;
-  if (!client.start_revision) client.start_revision = origin->base_manifest().revision;
-
-  if (history.base_revision && history.has_changed_origin) {
-    ZENITH_ASSIGN_OR_RETURN(history.base_revision,
-                            FindSurvivingBase(*origin, *history.base_revision));
-  }
-  if (history.base_revision)
-    options.publish.review.base_revision = std::to_string(*history.base_revision);
+  publish.may_be_repeated = !options.commit.client.publish_id.empty();
+  // Each attempt of a repack reads its source from its own revision.
+  const bool is_repack = main_change && main_change->type == PathChange::Type::kRepack;
+  if (is_repack) publish.review.base_revision = std::to_string(origin->base_manifest().revision);
 
   PublishStats stats;
   auto result =
       std::async(std::launch::async, [&] { return PublishChanges(*origin, publish, stats); });
   if (!options.quiet) PrintProgress(result, stats, publish.dry_run);
   const StatusOr<CommitReply> outcome = result.get();
-  const bool is_repack = main_change && main_change->type == PathChange::Type::kRepack;
-  // A second attempt must conflict with what others have committed during the first. A repack reads
-  // its source from the new revision instead.
-  if (!is_repack && !publish.review.base_revision)
-    history.base_revision = origin->base_manifest().revision;
-  history.has_changed_origin = origin->HasChangedOrigin();
-  if (absl::IsAborted(outcome.status())) {
-    ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(*client.purge_revision, origin->base_manifest()));
+  // A purge may have deleted the absent object. A second attempt would report that itself.
+  if (absl::IsNotFound(outcome.status()) && !CanStartOver(publish, outcome.status())) {
+    ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(origin->GetContentRevision(),
+                                             origin->FetchCurrentManifest().value_or(Manifest())));
   }
   ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, outcome);
 
@@ -344,19 +313,16 @@ StatusOr<int> RunPublish(PublishRunOptions& options, const std::optional<PathCha
       options.publish.review.guard.piped_paths.push_back(change.path);
     }
   }
-  AttemptHistory history;
-  StatusOr<int> result = AttemptPublish(options, main_change, start, history);
-  bool may_be_applied = false;
-  // Only a further takeover justifies a third attempt.
-  for (int count = 1; count < (history.has_changed_origin ? kMaxAttemptCount : 2) &&
-                      CanStartOver(options.publish, result.status());
-       ++count) {
-    fmt::print(stderr, "starting over: {}\n", result.status());
-    may_be_applied |= absl::IsUnknown(result.status());
-    result = AttemptPublish(options, main_change, start, history);
-  }
-  if (result.ok() || !may_be_applied || absl::IsUnknown(result.status())) return result;
-  return MakeUnknownOutcomeError(result.status(), options.commit.client.publish_id);
+  int attempt_count = 0;
+  const auto attempt = [&] {
+    ++attempt_count;
+    return AttemptPublish(options, main_change, start);
+  };
+  // Only a further restart or takeover justifies a third attempt.
+  return RunAttempts(options.commit, attempt, [&](const Status& error) {
+    return CanStartOver(options.publish, error) &&
+           (attempt_count == 1 || IsDecisionOutdated(error));
+  });
 }
 
 }  // namespace zenith

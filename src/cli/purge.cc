@@ -1,8 +1,10 @@
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <memory>
 
+#include "catalog/purge_list.h"
 #include "cli/commit_output.h"
 #include "cli/repository_options.h"
 #include "origin/purge/purge_client.h"
@@ -19,20 +21,47 @@ struct PurgeOptions {
   Duration timeout = std::chrono::seconds(30);
 };
 
-StatusOr<PurgeReport> SendRequest(OriginClient& origin, const PurgeRequest& request) {
+// What the attempts of one purge pass on.
+struct PurgeState {
+  std::optional<PurgeRequest> request;
+  bool may_be_applied = false;
+  PurgeReport report;
+};
+
+StatusOr<PurgeReport> SendRequest(OriginClient& origin, const PurgeRequest& request,
+                                  PurgeState& state) {
   const StatusOr<std::string> report = origin.Purge(EncodePurgeRequest(request));
-  if (report.ok()) return DecodePurgeReport(*report);
   const Status& error = report.status();
   if (absl::IsInvalidArgument(error)) {
     return AddContext(error, "the origin may need an upgrade for purge");
   }
   // Any other refusal may answer the repetition of a request whose reply was lost.
-  if (request.dry_run || absl::IsPermissionDenied(error)) return error;
-  return Status(
-      StatusCode::kUnknown,
-      fmt::format("{}; the purge may or may not be committed: see `zenith log`, or repeat "
-                  "it with --content",
-                  error));
+  state.may_be_applied |= !request.dry_run && !absl::IsPermissionDenied(error);
+  ZENITH_RETURN_IF_ERROR(error);
+  return DecodePurgeReport(*report);
+}
+
+// A later attempt cannot tell which content the user has seen, if the paths have changed.
+Status SelectContent(const PurgeOptions& options, OriginClient& origin, PurgeState& state) {
+  if (!state.request) {
+    ZENITH_ASSIGN_OR_RETURN(state.request, MakePurgeRequest(origin, options.selection));
+    state.request->dry_run = options.commit.client.dry_run;
+    return OkStatus();
+  }
+  const std::set<Hash>& hashes = state.request->content_hashes;
+  ZENITH_ASSIGN_OR_RETURN(const std::set<Hash> purged_ids,
+                          ListPurgedContentIds(DraftStore(origin).reader(), origin.base_manifest(),
+                                               origin.GetStartRevision()));
+  const auto is_purged = [&](const Hash& hash) {
+    return purged_ids.contains(ComputePurgedContentId(hash));
+  };
+  if (std::ranges::all_of(hashes, is_purged)) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const PurgeRequest request, MakePurgeRequest(origin, options.selection));
+  if (request.content_hashes == hashes) return OkStatus();
+  return AbortedError(
+      "conflict: the files have other content in revision {} than in revision {}, which this "
+      "command has read; name the intended one with --revision",
+      origin.base_manifest().revision, origin.GetStartRevision());
 }
 
 void PrintAffectedFiles(const PurgeReport& report) {
@@ -47,17 +76,35 @@ void PrintAffectedFiles(const PurgeReport& report) {
   std::fflush(stdout);
 }
 
-StatusOr<PurgeReport> PurgeContent(const PurgeOptions& options) {
+StatusOr<int> AttemptPurge(const PurgeOptions& options, PurgeState& state) {
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
-  ZENITH_ASSIGN_OR_RETURN(PurgeRequest request, MakePurgeRequest(*origin, options.selection));
-  request.dry_run = options.commit.client.dry_run;
-  const bool prints_text = !options.commit.json;
-  if (prints_text && !request.dry_run) {
-    ZENITH_ASSIGN_OR_RETURN(const PurgeReport plan,
-                            SendRequest(*origin, {request.content_hashes, {}, /*dry_run=*/true}));
+  ZENITH_RETURN_IF_ERROR(SelectContent(options, *origin, state));
+  const PurgeRequest& request = *state.request;
+  if (!options.commit.json && !request.dry_run) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const PurgeReport plan,
+        SendRequest(*origin, {request.content_hashes, {}, /*dry_run=*/true}, state));
     PrintAffectedFiles(plan);
   }
-  ZENITH_ASSIGN_OR_RETURN(const PurgeReport report, SendRequest(*origin, request));
+  ZENITH_ASSIGN_OR_RETURN(state.report, SendRequest(*origin, request, state));
+  return 0;
+}
+
+StatusOr<PurgeReport> PurgeContent(PurgeOptions& options) {
+  PurgeState state;
+  const Status status =
+      RunAttempts(options.commit, [&] { return AttemptPurge(options, state); }).status();
+  if (!status.ok() && state.may_be_applied) {
+    const std::string_view message = GetMessage(status);
+    return Status(StatusCode::kUnknown,
+                  fmt::format("{}; the purge may or may not be committed: see `zenith log`, or "
+                              "repeat it with --content",
+                              message.substr(0, message.rfind("; nothing was committed"))));
+  }
+  ZENITH_RETURN_IF_ERROR(status);
+  const PurgeRequest& request = *state.request;
+  const PurgeReport& report = state.report;
+  const bool prints_text = !options.commit.json;
   if (prints_text && request.dry_run) PrintAffectedFiles(report);
   if (prints_text && !report.sharing_paths.empty()) {
     fmt::print("other files that keep a part of the content, and may hold the same secret: {}\n",
@@ -81,6 +128,12 @@ StatusOr<bool> ReportServers(const PurgeOptions& options, nlohmann::json& result
   ZENITH_ASSIGN_OR_RETURN(
       const PurgeProgress progress,
       WaitForPurge(options.commit.client, *origin, options.server_urls, options.timeout));
+  // During the wait, a standby may have taken over without this purge, and committed a later one.
+  if (progress.purge_revision > 0) {
+    ZENITH_ASSIGN_OR_RETURN(const auto current_origin, BeginSession(options.commit));
+    ZENITH_RETURN_IF_ERROR(CheckPurgeIsRetained(
+        *current_origin, result.value("origin_revision", progress.purge_revision)));
+  }
   result["purge_revision"] = progress.purge_revision;
   result["servers"] = nlohmann::json::array();
   std::string text = progress.purge_revision == 0
@@ -96,7 +149,7 @@ StatusOr<bool> ReportServers(const PurgeOptions& options, nlohmann::json& result
   return is_complete;
 }
 
-StatusOr<int> RunPurge(const PurgeOptions& options) {
+StatusOr<int> RunPurge(PurgeOptions& options) {
   const bool is_dry_run = options.commit.client.dry_run;
   nlohmann::json result;
   if (options.HasContent()) {
@@ -162,6 +215,16 @@ void DefinePurgeCommand(Command& command) {
   command.AddExample("zenith purge http://origin:8000 app/licence.dat --key publisher.key -n");
   command.AddExample(
       "zenith purge http://origin:8000 --key publisher.key --server http://proxy:3128");
+  command.SetValidator([options] {
+    const PurgeSelection& given = options->selection;
+    if (given.revision && given.paths.empty() && options->HasContent()) {
+      return InvalidArgumentError("--revision selects the revision of PATH, and not of --content");
+    }
+    if (given.skips_scan && !options->HasContent()) {
+      return InvalidArgumentError("--quick needs PATH or --content");
+    }
+    return OkStatus();
+  });
   command.SetActionWithExitCode([options] { return RunPurge(*options); });
 }
 

@@ -16,8 +16,8 @@ struct RemoveOptions {
 };
 
 // False for a path through a symlink, which the user may take for an existing one.
-StatusOr<bool> IsAbsent(const DraftStore& store, const TreePath& path) {
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, store.LookUpBase({}));
+StatusOr<bool> IsAbsent(const DraftStore& store, const ObjectRef& root, const TreePath& path) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, store.reader().LoadRoot(root));
   for (const std::string& name : path) {
     if (entry == nullptr || entry->is_symlink()) break;
     ZENITH_ASSIGN_OR_RETURN(entry, store.reader().LookUp(*entry, name));
@@ -29,20 +29,25 @@ StatusOr<bool> IsAbsent(const DraftStore& store, const TreePath& path) {
 StatusOr<std::vector<TreePath>> SelectExistingPaths(const RemoveOptions& options,
                                                     OriginClient& origin,
                                                     const std::vector<TreePath>& paths) {
-  std::optional<std::vector<TreePath>> removed_paths;
-  if (!options.commit.client.publish_id.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(removed_paths, FindAppliedRemovals(origin));
-  }
-  if (removed_paths) {
-    // The origin refuses the publish id for any other paths.
-    const bool is_repetition =
-        !removed_paths->empty() && std::ranges::includes(paths, *removed_paths);
-    return is_repetition ? *removed_paths : paths;
-  }
   const DraftStore store(origin);
+  std::optional<AppliedRemovals> applied;
+  if (!options.commit.client.publish_id.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(applied, FindAppliedRemovals(origin));
+  }
+  if (applied) {
+    // The first run may have skipped absent paths. The origin refuses its id for any other change.
+    bool is_repetition = options.review.guard.Allows(GuardRule::kMissingPath) &&
+                         !applied->paths.empty() && std::ranges::includes(paths, applied->paths);
+    for (const TreePath& path : paths) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_absent, IsAbsent(store, applied->record.root, path));
+      is_repetition &= is_absent;
+    }
+    return is_repetition ? applied->paths : paths;
+  }
   std::vector<TreePath> existing_paths;
   for (const TreePath& path : paths) {
-    ZENITH_ASSIGN_OR_RETURN(const bool is_absent, IsAbsent(store, path));
+    ZENITH_ASSIGN_OR_RETURN(const bool is_absent,
+                            IsAbsent(store, origin.base_manifest().root, path));
     if (!is_absent) existing_paths.push_back(path);
     if (!is_absent || options.review.guard.Allows(GuardRule::kMissingPath)) continue;
     return FailedPreconditionError(
@@ -64,7 +69,7 @@ StatusOr<int> RunRemove(RemoveOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, paths));
   ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, options.review.guard.absolute_paths));
   ZENITH_ASSIGN_OR_RETURN(paths, SelectExistingPaths(options, *origin, paths));
-  if (paths.empty()) return PrintUnchangedResult(*origin, options.commit);
+  if (paths.empty()) return ConfirmAndPrintUnchanged(*origin, options.commit);
   std::vector<Operation> operations(paths.size());
   std::ranges::transform(paths, operations.begin(), Operation::MakeRemove);
   return ReviewCommitAndPrint(*origin, std::move(operations), options.commit, options.review);
@@ -78,7 +83,8 @@ const CommandRegistration kRegistration(
       AddReviewOptions(command, options->review);
       command.AddFlag("-r,--recursive", options->recursive, "No effect: subtrees need no option");
       command.AddExample("zenith rm http://origin:8000 /nightly/monday --key publisher.key");
-      command.SetActionWithExitCode([options] { return RunRemove(*options); });
+      command.SetActionWithExitCode(
+          [options] { return RunAttempts(options->commit, [&] { return RunRemove(*options); }); });
     });
 
 }  // namespace

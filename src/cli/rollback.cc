@@ -54,7 +54,9 @@ const CommandRegistration kRegistration(
       command.AddExample("zenith rollback http://origin:8000 41 --key publisher.key");
       command.AddExample(
           "zenith rollback http://origin:8000 stable --path /gcc --key publisher.key");
-      command.SetActionWithExitCode([options] { return RunRollback(*options); });
+      command.SetActionWithExitCode([options] {
+        return RunAttempts(options->commit, [&] { return RunRollback(*options); });
+      });
     });
 
 }  // namespace

@@ -57,6 +57,11 @@ Status ValidateOptions(const TagOptions& options) {
   if (options.lifetime_ms > 0 && (options.remove || options.name.empty())) {
     return InvalidArgumentError("--tag-lifetime needs NAME, and excludes --delete");
   }
+  const bool has_move_option = options.move || options.move_back;
+  const OriginClientOptions& client = options.commit.client;
+  if (options.name.empty() && (has_move_option || !client.publish_id.empty())) {
+    return InvalidArgumentError("--move-tag, --move-back and --publish-id need NAME");
+  }
   if (options.remove && !options.revision.empty()) {
     return InvalidArgumentError("--delete takes one NAME and no REVISION");
   }
@@ -93,6 +98,8 @@ StatusOr<int> RunTag(const TagOptions& options) {
     return 0;
   }
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  // A later attempt would otherwise take another command's move for its own result.
+  ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(*origin, options.name, origin->GetStartRevision()));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
                           options.revision.empty()
                               ? SelectDefaultRevision(options, *origin)
@@ -129,7 +136,8 @@ const CommandRegistration kRegistration(
       command.AddExample("zenith tag http://replica:8000 --trust root.pub");
       command.AddExample("zenith tag /sw");
       command.SetValidator([options] { return ValidateOptions(*options); });
-      command.SetActionWithExitCode([options] { return RunTag(*options); });
+      command.SetActionWithExitCode(
+          [options] { return RunAttempts(options->commit, [&] { return RunTag(*options); }); });
     });
 
 }  // namespace

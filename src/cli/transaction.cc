@@ -138,8 +138,7 @@ StatusOr<WorkDirectory> PrepareWork(TransactionOptions& options, const MountedPa
     ZENITH_RETURN_IF_ERROR(CheckExcludePattern(target, options.directory, pattern));
   }
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json mount_status, FetchMountStatus(target.mount_point));
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
-  options.commit.client.start_revision = origin->base_manifest().revision;
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginCommand(options.commit));
   const DraftStore store(*origin);
   ZENITH_RETURN_IF_ERROR(CheckSameRepository(store, target, mount_status));
   ZENITH_ASSIGN_OR_RETURN(std::vector<TreePath> writable_paths,
@@ -198,6 +197,8 @@ StatusOr<int> PublishWork(TransactionOptions& options, WorkDirectory& work) {
   options.further_changes.insert(options.further_changes.begin(), changes.begin() + 1,
                                  changes.end());
   options.publish.review.base_revision = std::to_string(work.base().revision);
+  // The work is compared with the purges up to its publish when its source is opened.
+  options.commit.client.command->content_revision.reset();
   options.publish.review.guard.renamed_paths = ListRenamedDirectories(*log);
   if (options.commit.client.dry_run) return RunPublish(options, changes.front());
 

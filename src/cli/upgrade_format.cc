@@ -42,7 +42,7 @@ StatusOr<int> RunUpgrade(const UpgradeOptions& options) {
     ZENITH_ASSIGN_OR_RETURN(origin, BeginSession(options.commit));
   } else if (options.commit.client.publish_id.empty()) {
     fmt::print(stderr, "the repository already has format version {}\n", kNewestFormatVersion);
-    return PrintUnchangedResult(*origin, options.commit);
+    return ConfirmAndPrintUnchanged(*origin, options.commit);
   }
   const StatusOr<int> result = CommitAndPrint(
       *origin, {Operation::MakeSetFormatVersion(kNewestFormatVersion)}, options.commit.json);
@@ -59,7 +59,8 @@ const CommandRegistration kRegistration(
       command.AddFlag("--yes", options->is_confirmed,
                       fmt::format("Confirm that every node runs {} or later", kRequiredRelease));
       command.AddExample("zenith upgrade-format http://origin:8000 --key publisher.key");
-      command.SetActionWithExitCode([options] { return RunUpgrade(*options); });
+      command.SetActionWithExitCode(
+          [options] { return RunAttempts(options->commit, [&] { return RunUpgrade(*options); }); });
     });
 
 }  // namespace

@@ -69,7 +69,6 @@ class TagPlanner {
     for (const RevisionRecord& record : records) {
       if (!record.publish_id.starts_with(id_prefix_)) continue;
       own_revisions.insert(record.revision);
-      plan_.last_publish_id = record.publish_id;
       if (const auto source = SourceRevision::Parse(record.message)) {
         revisions_by_catalog_.emplace(source->root_catalog, record.revision);
       }

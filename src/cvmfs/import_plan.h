@@ -19,7 +19,6 @@ struct ImportPlan {
   std::vector<ImportStep> steps;          // Oldest first.
   std::vector<Operation> tag_operations;  // For the revisions that are imported already.
   std::vector<std::string> problems;      // One sentence for each tag that cannot be imported.
-  std::string last_publish_id;  // Of the newest retained revision that an import has made.
 };
 
 // Plans the import of `manifest` to `path`. With `has_tags`, also that of the tagged revisions

@@ -144,7 +144,7 @@ StatusOr<CollectReply> DecodeCollectReply(std::string_view bytes) {
   ByteReader reader(bytes);
   CollectReply message;
   message.finished = ReadBool(reader);
-  message.report = reader.ReadString(kMaxPublishMessageBytes);
+  message.report = reader.ReadString(bytes.size());
   return FinishDecoding(reader, std::move(message), "garbage collection reply");
 }
 

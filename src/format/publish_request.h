@@ -59,6 +59,7 @@ struct PublishRequest {
     kDeleteTraces = 7,    // DeleteTracesMessage, answered by DeleteTracesReply.
     kPurge = 8,           // PurgeRequest, answered by CollectReply.
     kGetHeadAge = 9,      // A revision number, answered by milliseconds, both in decimal.
+    kConfirmStart = 10,   // No message, answered by a CommitReply for the session's first revision.
   };
 
   Type type = Type::kBegin;

@@ -8,6 +8,12 @@
 namespace zenith {
 
 bool AppliedPublish::HasSameOperations(const ChangeSet& change_set) const {
+  for (const Operation& operation : change_set.operations) {
+    if (operation.type == Operation::Type::kSetMessage &&
+        ComputeHash(operation.message).GetPrefix() != message_hash) {
+      return false;
+    }
+  }
   return operations_digest.empty()
              ? MatchesLegacyDescription(description, change_set)
              : operations_digest == ComputeOperationsDigest(change_set.operations);
@@ -52,7 +58,8 @@ void CommitHistory::AddCommit(const RevisionRecord& record, bool tree_changed) {
     return other.publisher == record.publisher && other.key_list_number == record.key_list_number;
   });
   publishes.push_back({record.revision, record.publisher, record.description, tree_changed,
-                       record.key_list_number, record.operations_digest});
+                       record.key_list_number, record.operations_digest,
+                       ComputeHash(record.message).GetPrefix()});
   roots_->Insert(record.revision, record.root, 1);
   last_revision_ = record.revision;
   ++added_count_;
@@ -63,12 +70,18 @@ std::vector<AppliedPublish> CommitHistory::FindPublishes(const std::string& publ
   return found == publishes_.end() ? std::vector<AppliedPublish>() : found->second;
 }
 
-StatusOr<ObjectRef> CommitHistory::FindBaseRoot(const ChangeSet& change_set, const Manifest& head) {
+StatusOr<ObjectRef> CommitHistory::FindBaseRoot(const ChangeSet& change_set, const Manifest& head,
+                                                uint64_t session_revision) {
   if (change_set.base_revision == head.revision ||
       std::ranges::none_of(change_set.operations, &Operation::EditsTree)) {
     return head.root;
   }
-  if (const std::optional<ObjectRef> root = roots_->Find(change_set.base_revision)) return *root;
+  const std::optional<ObjectRef> root = roots_->Find(change_set.base_revision);
+  if (root && head.purge_revision > session_revision) return *root;
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader_, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(change_set.base_revision));
+  if (record) return record->root;
+  if (root) return *root;
   return AbortedError(
       "conflict: this change began at revision {}, which the origin no longer has; nothing was "
       "committed",

@@ -12,13 +12,14 @@
 #include "catalog/revision_index.h"
 #include "format/change_set.h"
 #include "format/manifest.h"
+#include "store/hash_prefix.h"
 
 namespace zenith {
 
 inline constexpr size_t kRecentCommitCount = 200'000;
 
 struct AppliedPublish {
-  // Compares types, paths and tags, but not content.
+  // Compares types, paths, tags and a message, but not content. A repetition may omit the message.
   bool HasSameOperations(const ChangeSet& change_set) const;
 
   uint64_t revision = 0;
@@ -27,6 +28,7 @@ struct AppliedPublish {
   bool tree_changed = false;
   uint64_t key_list_number = 0;
   std::string operations_digest;
+  HashPrefix message_hash = 0;
 };
 
 // The durable record is the revision index, which replicas hold too, so nothing here is lost with
@@ -48,8 +50,10 @@ class CommitHistory {
   std::vector<AppliedPublish> FindPublishes(const std::string& publish_id);
 
   // Returns the root catalog that `change_set` is compared with to find conflicts, or kAborted if
-  // its base revision is unknown. `head` is the current manifest.
-  StatusOr<ObjectRef> FindBaseRoot(const ChangeSet& change_set, const Manifest& head);
+  // its base revision is unknown. `head` is the current manifest. A purge rewrites that root, and
+  // `session_revision` tells which one the publisher has read.
+  StatusOr<ObjectRef> FindBaseRoot(const ChangeSet& change_set, const Manifest& head,
+                                   uint64_t session_revision);
 
  private:
   // By revision. It includes expired ones, which the sessions that began at them have leased.

@@ -92,10 +92,18 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
   const Operation message = Operation::MakeSetMessage(
       fmt::format("purged {} packs, which changed {} revisions", draft.report.pack_count,
                   draft.report.revisions.size()));
-  ZENITH_RETURN_IF_ERROR(
+  const Status status =
       ApplyChangeSet({signer, "", {head->manifest.revision, {message}}}, principal, &draft)
-          .status());
+          .status();
+  if (request.fingerprints.hashes().empty()) {
+    quick_purge_revision_ = repository_.GetHead()->manifest.purge_revision;
+  }
+  ZENITH_RETURN_IF_ERROR(status);
   return draft.report;
+}
+
+Status Committer::CheckNoQuickPurgeSince(uint64_t revision) const {
+  return CheckNoPurgeSince(revision, {.purge_revision = quick_purge_revision_});
 }
 
 StatusOr<std::string> Committer::LoadObject(const ObjectRef& object) {
@@ -135,12 +143,15 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
                        /*already_applied=*/true};
   }
   ZENITH_RETURN_IF_ERROR(AuthorizeChangeSet(principal, request.change_set));
-  // Only a repack or a transaction copies published content into new packs.
-  if (std::ranges::count(request.change_set.operations, Operation::Type::kMerge, &Operation::type) >
-      0) {
-    ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(request.purge_revision, head->manifest));
+  const std::vector<Operation>& operations = request.change_set.operations;
+  // A repack or a transaction copies parts of published files, which may be too short to detect.
+  if (std::ranges::count(operations, Operation::Type::kMerge, &Operation::type) > 0) {
+    ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(request.session_revision, head->manifest));
+  } else if (std::ranges::any_of(operations, &Operation::AddsContent)) {
+    ZENITH_RETURN_IF_ERROR(CheckNoQuickPurgeSince(request.session_revision));
   }
-  ZENITH_RETURN_IF_ERROR(history_.FindBaseRoot(request.change_set, head->manifest).status());
+  ZENITH_RETURN_IF_ERROR(
+      history_.FindBaseRoot(request.change_set, head->manifest, request.session_revision).status());
   return std::nullopt;
 }
 
@@ -154,8 +165,9 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   if (purge != nullptr) {
     head = std::make_shared<RepositoryHead>(RepositoryHead{"", purge->manifest, head->key_list});
   }
-  ZENITH_ASSIGN_OR_RETURN(const ObjectRef base_root,
-                          history_.FindBaseRoot(request.change_set, head->manifest));
+  ZENITH_ASSIGN_OR_RETURN(
+      const ObjectRef base_root,
+      history_.FindBaseRoot(request.change_set, head->manifest, request.session_revision));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, replication_.get()->AllocateRevision());
   ZENITH_ASSIGN_OR_RETURN(
       RevisionDraft draft,
@@ -164,7 +176,7 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
           {request.change_set, principal, request.publish_id, revision,
            Timestamp::FromUnixNanoseconds(GetUnixNanoseconds()), request.dry_run, base_root,
            request.start_revision, head_age_clock_.GetAgeMilliseconds(head->manifest.revision),
-           request.outgoing_links}));
+           request.outgoing_links, request.concurrent_links}));
   if (purge != nullptr) {
     draft.manifest.purge_revision = revision;
   } else if (!request.dry_run) {

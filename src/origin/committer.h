@@ -1,6 +1,7 @@
 // Turns change sets into signed, durable revisions, one at a time.
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <optional>
 #include <string>
@@ -23,10 +24,11 @@ struct CommitRequest {
   std::string publish_id;
   ChangeSet change_set;
   bool dry_run = false;
-  uint64_t purge_revision = 0;  // Of the manifest at which the content was prepared.
-  uint64_t start_revision = 0;  // The current one when the publisher's command began.
+  uint64_t session_revision = 0;  // The current one when the session began.
+  uint64_t start_revision = 0;    // Likewise for the publisher's command.
   CheckedCatalogs checked_catalogs;
   OutgoingLinks outgoing_links;
+  std::optional<ConcurrentLinks> concurrent_links;
 };
 
 // Thread-safe. The references must outlive it.
@@ -57,6 +59,10 @@ class Committer {
                               StoredCopies copies, UploadFilter& upload_filter,
                               UploadCopier& copier, const std::stop_token& stop_token);
 
+  // Returns a conflict after a purge without fingerprints that followed `revision`. Nothing shows
+  // whether the uploads of a session from before it hold the purged content. Never blocks.
+  Status CheckNoQuickPurgeSince(uint64_t revision) const;
+
   HeadAgeClock& head_age_clock() { return head_age_clock_; }
 
  private:
@@ -81,6 +87,8 @@ class Committer {
   // Not shared with verification, where a large publish would evict the catalogs near the root.
   const TreeReader reader_;
   HeadAgeClock head_age_clock_{repository_};
+  std::atomic<uint64_t> quick_purge_revision_ =
+      0;  // Of the latest one. No session survives a restart.
 
   Mutex mutex_;  // The commit lock. After recovery, it also guards the head.
   CommitHistory history_ ABSL_GUARDED_BY(mutex_);

@@ -98,11 +98,15 @@ StatusOr<GcResult> ExpireAndSweep(const GcOptions& options, const PrivateKey& ke
         const CommitReply reply,
         client->Commit({Operation::MakeExpireRevisions(result.expired_revisions)}));
     result.revision = reply.revision;
-    result.is_confirmed = reply.state == CommitReply::State::kConfirmed;
+    result.is_confirmed &= reply.state == CommitReply::State::kConfirmed;
   }
   ZENITH_ASSIGN_OR_RETURN(const std::string report,
                           client->CollectGarbage(EncodeCollectOptions(collect_options)));
   ZENITH_ASSIGN_OR_RETURN(result.report, DecodeCollectReport(report));
+  if (may_expire && !options.client.dry_run && result.is_confirmed &&
+      result.expired_revisions.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(result.is_confirmed, client->ConfirmBaseRevision());
+  }
   return result;
 }
 

@@ -23,6 +23,7 @@ using State = CommitReply::State;
 constexpr std::chrono::milliseconds kMaxRequestWait{2'000};
 constexpr std::chrono::seconds kMaxIndexWait{10};
 constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
+constexpr std::chrono::seconds kSessionExpiryInterval{10};
 
 // The catalogs that a publish has verified are rarely needed again.
 constexpr uint64_t kIdleCatalogCacheBytes = 4 * kMiB;
@@ -34,6 +35,19 @@ void RecordIndexKeyCount(const ContentIndex& index) {
   index_keys.Set(static_cast<double>(index.GetKeyCount()));
 }
 
+// The publisher has reviewed its change in a revision that is not older than its start.
+StatusOr<std::optional<ConcurrentLinks>> SearchConcurrentLinks(const TreeReader& reader,
+                                                               const Manifest& head,
+                                                               const CommitRequest& commit) {
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(
+      const RevisionRecord record,
+      index.GetRevision(std::max(commit.start_revision, commit.change_set.base_revision)));
+  ConcurrentLinks links(record.root);
+  ZENITH_RETURN_IF_ERROR(links.SearchRevision(reader, head.root, commit.change_set.operations));
+  return links;
+}
+
 }  // namespace
 
 PublishService::PublishService(const Dependencies& dependencies)
@@ -41,7 +55,8 @@ PublishService::PublishService(const Dependencies& dependencies)
       reader_(std::bind_front(&ObjectStore::Get, &dependencies.repository.objects())),
       storage_{dependencies.repository.objects(), reader_, dependencies.index},
       file_threads_("verify-file", std::clamp(GetCoreCount(), 2, 32)),
-      index_thread_(std::bind_front(&PublishService::CatchUpIndex, this)) {}
+      index_thread_(std::bind_front(&PublishService::CatchUpIndex, this)),
+      expiry_thread_(std::bind_front(&PublishService::ExpireSessions, this)) {}
 
 StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
                                                     uint64_t start_revision) {
@@ -68,7 +83,7 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
       ZENITH_ASSIGN_OR_RETURN(const CommitReply reply,
                               CommitChangeSet(*session, principal, request, start_revision));
       if (reply.state == State::kConfirmed) {
-        sessions_.FinishSession(*session, MakeVerifier(), GetMonotonicTime());
+        sessions_.FinishSession(*session, GetMonotonicTime());
         reader_.cache()->Trim(kIdleCatalogCacheBytes);
       }
       return EncodeMessage(reply);
@@ -91,14 +106,16 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
       if (!revision) return InvalidArgumentError("the message is not a revision number");
       return std::to_string(dependencies_.committer.head_age_clock().GetAgeMilliseconds(*revision));
     }
+    case RequestType::kConfirmStart: {
+      const bool is_confirmed = dependencies_.replication.WaitForConfirmation(
+          session->start_revision, kMaxRequestWait, session->start_time);
+      return EncodeMessage(CommitReply{is_confirmed ? State::kConfirmed : State::kCommitted,
+                                       session->start_revision});
+    }
     default:
       sessions_.RemoveSession(session->id);
       return "";
   }
-}
-
-std::unique_ptr<TreeVerifier> PublishService::MakeVerifier() {
-  return std::make_unique<TreeVerifier>(dependencies_.repository, storage_, file_threads_);
 }
 
 StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& request,
@@ -107,24 +124,28 @@ StatusOr<std::string> PublishService::BeginSession(const SignedPublishRequest& r
   for (const TreePath& path : message.paths)
     ZENITH_RETURN_IF_ERROR(AuthorizeWrite(principal, path));
   Repository& repository = dependencies_.repository;
-  std::unique_ptr<TreeVerifier> verifier = MakeVerifier();
-  const auto purge_interval = upload_filter_.GetCurrentInterval();
+  const auto uploads = std::make_shared<SessionUploads>(SessionUploads{
+      .verifier = std::make_unique<TreeVerifier>(repository, storage_, file_threads_),
+      .copier = std::make_unique<UploadCopier>(&dependencies_.copy_targets),
+      .purge_interval = upload_filter_.GetCurrentInterval()});
   std::shared_ptr<const RepositoryHead> head;
   {
     // A publisher reads and reuses the base revision, which may expire before the commit.
     const SweepBlocker sweep_blocker(&repository.leases());
     head = repository.GetHead();
     if (!message.paths.empty()) {
-      ZENITH_RETURN_IF_ERROR(verifier->LeaseObject(head->manifest.root).status());
+      ZENITH_RETURN_IF_ERROR(uploads->verifier->LeaseObject(head->manifest.root).status());
     }
   }
-  ZENITH_ASSIGN_OR_RETURN(
-      const std::shared_ptr<PublishSession> session,
-      sessions_.AddSession(
-          {"", request.signer, message.publish_id, message.dry_run, std::move(verifier),
-           head->manifest.purge_revision, head->manifest.revision,
-           std::make_unique<UploadCopier>(&dependencies_.copy_targets), purge_interval},
-          request.request.session_id, GetMonotonicTime()));
+  const MonotonicTime now = GetMonotonicTime();
+  ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<PublishSession> session,
+                          sessions_.AddSession({.signer = request.signer,
+                                                .publish_id = message.publish_id,
+                                                .dry_run = message.dry_run,
+                                                .start_revision = head->manifest.revision,
+                                                .start_time = now,
+                                                .uploads = uploads},
+                                               request.request.session_id, now));
   return EncodeMessage(BeginReply{session->id, head->text});
 }
 
@@ -135,6 +156,7 @@ StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
   static Counter& misses = GetCounter("zenith_origin_deduplication_lookups_total",
                                       "Content hashes looked up.", {{"result", "miss"}});
   ZENITH_ASSIGN_OR_RETURN(const QueryMessage query, DecodeQueryMessage(message));
+  ZENITH_ASSIGN_OR_RETURN(SessionUploads* const uploads, session.GetUploads());
   std::call_once(index_wait_flag_, [this] { index_caught_up_.wait_for(kMaxIndexWait); });
 
   QueryReply reply;
@@ -147,7 +169,7 @@ StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
       // A purged pack may not be deleted yet.
       if (IsPackPurged(reader_, head->manifest, extent.block->pack.hash).value_or(true)) continue;
       ZENITH_ASSIGN_OR_RETURN(const bool is_reusable,
-                              session.verifier->LeaseReusablePack(extent.block->pack));
+                              uploads->verifier->LeaseReusablePack(extent.block->pack));
       if (is_reusable) copies.push_back(extent);
       if (copies.size() == kMaxCopyCount) break;
     }
@@ -158,11 +180,11 @@ StatusOr<std::string> PublishService::HandleQuery(PublishSession& session,
       std::min(GetCoreCount(), static_cast<int>(reply.copies.size() / kQueryHashesPerTask + 1));
   ZENITH_RETURN_IF_ERROR(RunInParallel(reply.copies.size(), thread_count, find_copies));
   for (const ObjectRef& object : query.objects) {
-    ZENITH_ASSIGN_OR_RETURN(const bool is_present, session.verifier->LeaseObject(object));
+    ZENITH_ASSIGN_OR_RETURN(const bool is_present, uploads->verifier->LeaseObject(object));
     reply.has_object.push_back(is_present);
     // An interrupted publish may have uploaded it.
     if (is_present && !session.dry_run && !dependencies_.repository.IsComplete(object))
-      session.copier->AddObject(object);
+      uploads->copier->AddObject(object);
   }
   return EncodeMessage(reply);
 }
@@ -174,25 +196,27 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
   if (objects.empty()) return OkStatus();
   ZENITH_RETURN_IF_ERROR(AuthorizePublishing(principal));
   if (session.dry_run) return FailedPreconditionError("a dry run cannot upload objects");
+  ZENITH_ASSIGN_OR_RETURN(SessionUploads* const uploads, session.GetUploads());
   uint64_t total_bytes = 0;
   for (const UploadObject& object : objects) total_bytes += object.bytes.size();
   ZENITH_RETURN_IF_ERROR(CheckSpaceForUpload(dependencies_.repository, total_bytes, "origin"));
   // The sweep of a purge that follows `head` waits until these objects are stored.
   const SweepBlocker sweep_blocker(&dependencies_.repository.leases(), SweepBlocker::Mode::kYield);
   const auto head = dependencies_.repository.GetHead();
-  const Status purge_conflict = CheckNoPurgeSince(session.purge_revision, head->manifest);
+  ZENITH_RETURN_IF_ERROR(dependencies_.committer.CheckNoQuickPurgeSince(session.start_revision));
+  const Status purge_conflict = CheckNoPurgeSince(session.start_revision, head->manifest);
   for (const UploadObject& object : objects) {
     if (IsPackPurged(reader_, head->manifest, object.ref.hash).value_or(false)) {
       ZENITH_RETURN_IF_ERROR(purge_conflict);
       dependencies_.repository.RequestPurgeSweep();
     }
     const auto store_object = [&] {
-      return session.verifier->StoreObject(object.ref, object.bytes,
-                                           object.kind == UploadObject::Kind::kCatalog);
+      return uploads->verifier->StoreObject(object.ref, object.bytes,
+                                            object.kind == UploadObject::Kind::kCatalog);
     };
     ZENITH_RETURN_IF_ERROR(
-        upload_filter_.StoreUnlessPurged(*session.purge_interval, object.bytes, store_object));
-    session.copier->AddObject(object.ref);
+        upload_filter_.StoreUnlessPurged(*uploads->purge_interval, object.bytes, store_object));
+    uploads->copier->AddObject(object.ref);
   }
   uploaded_bytes.Increment(static_cast<double>(total_bytes));
   return OkStatus();
@@ -203,7 +227,7 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
                                                       const PublishRequest& request,
                                                       uint64_t start_revision) {
   CommitRequest commit{
-      session.signer, session.publish_id, {}, session.dry_run, session.purge_revision};
+      session.signer, session.publish_id, {}, session.dry_run, session.start_revision};
   ZENITH_ASSIGN_OR_RETURN(commit.change_set, DecodeChangeSet(request.message));
   commit.start_revision = std::min(start_revision, session.start_revision);
   // The base revision of a tree edit may predate the command, as with --base or in a transaction.
@@ -213,6 +237,7 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
   ZENITH_ASSIGN_OR_RETURN(std::optional<CommitReply> reply,
                           dependencies_.committer.CheckRequest(commit));
   if (!reply) {
+    ZENITH_ASSIGN_OR_RETURN(SessionUploads* const uploads, session.GetUploads());
     ZENITH_RETURN_IF_ERROR(StoreObjects(session, principal, request.objects));
     std::vector<ObjectRef> root_catalogs;
     for (const Operation& operation : commit.change_set.operations) {
@@ -222,8 +247,8 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
     }
     const MonotonicTime deadline = GetMonotonicTime() + kMaxRequestWait;
     ZENITH_ASSIGN_OR_RETURN(const bool is_verified,
-                            session.verifier->WaitUntilVerified(root_catalogs, deadline));
-    if (!is_verified || !session.copier->WaitUntilCopied(deadline))
+                            uploads->verifier->WaitUntilVerified(root_catalogs, deadline));
+    if (!is_verified || !uploads->copier->WaitUntilCopied(deadline))
       return CommitReply{State::kPending};
     if (!session.dry_run) {
       MarkDecayedObjects(storage_.objects, dependencies_.repository.GetHead()->manifest,
@@ -235,12 +260,14 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
         const TreeReader reader(std::bind_front(&ObjectStore::Get, &storage_.objects),
                                 reader_.cache(), nullptr, &walk_budget);
         commit.outgoing_links = ListOutgoingLinks(reader, head, commit.change_set.operations);
+        commit.concurrent_links =
+            SearchConcurrentLinks(reader, head, commit).value_or(std::nullopt);
       }
-      commit.checked_catalogs = session.verifier->CheckLargeTrees();
+      commit.checked_catalogs = uploads->verifier->CheckLargeTrees();
     }
     ZENITH_ASSIGN_OR_RETURN(reply, dependencies_.committer.Commit(commit));
-    session.copier->Stop();
-    if (!reply->already_applied) session.verifier->MarkTreesCommitted(root_catalogs);
+    uploads->copier->Stop();
+    if (!reply->already_applied) uploads->verifier->MarkTreesCommitted(root_catalogs);
   }
   if (reply->state == State::kCommitted &&
       dependencies_.replication.WaitForConfirmation(reply->revision, kMaxRequestWait)) {
@@ -330,6 +357,12 @@ StatusOr<std::string> PublishService::DeleteTraces(const PublishSession& session
   LogInfo("publisher {} deleted {} traces at and below {}", Quote(principal.name), trace_count,
           Quote(path));
   return EncodeMessage(DeleteTracesReply{trace_count});
+}
+
+void PublishService::ExpireSessions(const std::stop_token& stop_token) {
+  while (SleepUnlessStopped(kSessionExpiryInterval, stop_token)) {
+    sessions_.RemoveExpiredSessions(GetMonotonicTime());
+  }
 }
 
 void PublishService::CatchUpIndex(const std::stop_token& stop_token) {

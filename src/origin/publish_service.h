@@ -36,7 +36,6 @@ class PublishService {
   StatusOr<std::string> HandleRequest(std::string_view body, uint64_t start_revision);
 
  private:
-  std::unique_ptr<TreeVerifier> MakeVerifier();
   StatusOr<std::string> BeginSession(const SignedPublishRequest& request,
                                      const Principal& principal);
   StatusOr<std::string> HandleQuery(PublishSession& session, std::string_view message);
@@ -56,6 +55,7 @@ class PublishService {
   StatusOr<std::string> DeleteTraces(const PublishSession& session, const Principal& principal,
                                      std::string_view message);
   void CatchUpIndex(const std::stop_token& stop_token);
+  void ExpireSessions(const std::stop_token& stop_token);
 
   const Dependencies dependencies_;
   const TreeReader reader_;
@@ -76,6 +76,7 @@ class PublishService {
   std::jthread collection_thread_;
 
   std::jthread index_thread_;
+  std::jthread expiry_thread_;
 };
 
 }  // namespace zenith

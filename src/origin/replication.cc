@@ -114,11 +114,14 @@ class ReplicationImpl final : public Replication {
     return status;
   }
 
-  bool WaitForConfirmation(uint64_t revision, std::chrono::milliseconds timeout) override {
+  bool WaitForConfirmation(uint64_t revision, std::chrono::milliseconds timeout,
+                           MonotonicTime min_quorum_time) override {
     machine_.Dispatch(replication::ConfirmationAwaited());
-    return machine_.WaitUntil(
-        [&](const OriginState& state) { return IsConfirmed(state, revision); }, timeout,
-        stop_token_);
+    const auto is_confirmed = [&](const OriginState& state) {
+      return IsConfirmed(state, revision) &&
+             (!HasReplicas() || state.leader.quorum_time >= min_quorum_time);
+    };
+    return machine_.WaitUntil(is_confirmed, timeout, stop_token_);
   }
 
   Status RepairObject(const Hash& hash) override { return repairer_.Repair(hash); }

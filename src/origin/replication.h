@@ -94,8 +94,10 @@ class Replication {
                         const CheckedCatalogs& checked_catalogs) = 0;
 
   // Returns true once ceil(R/2) replicas serve `revision`, which may stem from an earlier start, or
-  // a successor. Returns false after `timeout` or Stop(). Do not hold the commit lock meanwhile.
-  virtual bool WaitForConfirmation(uint64_t revision, std::chrono::milliseconds timeout) = 0;
+  // a successor, and have shown that no other origin had replaced this one at `min_quorum_time`.
+  // Returns false after `timeout` or Stop(). Do not hold the commit lock meanwhile.
+  virtual bool WaitForConfirmation(uint64_t revision, std::chrono::milliseconds timeout,
+                                   MonotonicTime min_quorum_time = {}) = 0;
 
   // Fetches an object that is absent or corrupt here from a replica, durably. Blocks.
   virtual Status RepairObject(const Hash& hash) = 0;

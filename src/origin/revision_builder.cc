@@ -65,9 +65,9 @@ class RevisionBuilder {
   EntryPtr BuildReviewedRoot() const {
     Manifest base = head_.manifest;
     base.root = request_.base_root;
-    StatusOr<Entry> root =
-        ApplyTreeOperations({reader_, writer_, base, request_.change_set.base_revision, base.root},
-                            request_.change_set.operations);
+    base.revision = request_.change_set.base_revision;
+    StatusOr<Entry> root = ApplyTreeOperations({reader_, writer_, base, base.revision, base.root},
+                                               request_.change_set.operations);
     return root.ok() ? std::make_shared<const Entry>(*std::move(root)) : nullptr;
   }
 
@@ -81,6 +81,10 @@ class RevisionBuilder {
         auto broken_link,
         FindLinkWithLostTarget(
             change, operations, [this] { return BuildReviewedRoot(); }, request_.outgoing_links));
+    if (broken_link) return broken_link;
+    ConcurrentLinks links = request_.concurrent_links.value_or(ConcurrentLinks(request_.base_root));
+    ZENITH_RETURN_IF_ERROR(links.SearchRevision(reader_, head_.manifest.root, operations));
+    ZENITH_ASSIGN_OR_RETURN(broken_link, links.FindBrokenLink(change));
     if (broken_link) return broken_link;
     ZENITH_ASSIGN_OR_RETURN(broken_link,
                             FindBrokenLink(change, operations, LinkSearch::kAboveWrittenPaths));

@@ -8,6 +8,7 @@
 #include "catalog/revision_index.h"
 #include "format/change_set.h"
 #include "origin/authorization.h"
+#include "origin/concurrent_links.h"
 #include "publish/review/link_guard.h"
 #include "replica/repository.h"
 
@@ -35,6 +36,7 @@ struct RevisionRequest {
   uint64_t start_revision = 0;
   uint64_t head_age_ms = 0;  // See HeadAgeClock.
   OutgoingLinks outgoing_links;
+  std::optional<ConcurrentLinks> concurrent_links;  // Unset: the search starts at `base_root`.
 };
 
 // Writes nothing, so a refused change leaves no trace.

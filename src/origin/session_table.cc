@@ -13,21 +13,23 @@ Status MakeReplayError() { return UnavailableError("the request is a replay of a
 
 }  // namespace
 
+StatusOr<SessionUploads*> PublishSession::GetUploads() const {
+  if (uploads != nullptr) return uploads.get();
+  return Status(kUnknownSessionCode, "the publish session has ended with its confirmation");
+}
+
 StatusOr<std::shared_ptr<PublishSession>> SessionTable::AddSession(PublishSession session,
                                                                    const std::string& nonce,
                                                                    MonotonicTime now) {
   session.id = GenerateRandomBytes(kSessionIdBytes);
   auto added = std::make_shared<PublishSession>(std::move(session));
-  std::vector<std::shared_ptr<PublishSession>> removed;
+  decltype(slots_)::node_type removed;
   const MutexLock lock(mutex_);
   if (nonces_.Contains(nonce)) return MakeReplayError();
   nonces_.Insert(nonce, true, 1);
-  while (!slots_.empty()) {
-    const auto oldest = std::ranges::min_element(
-        slots_, {}, [](const auto& element) { return element.second.expiry_time; });
-    if (slots_.size() < kMaxSessionCount && now < oldest->second.expiry_time) break;
-    removed.push_back(std::move(oldest->second.session));
-    slots_.erase(oldest);
+  if (slots_.size() == kMaxSessionCount) {
+    removed = slots_.extract(std::ranges::min_element(
+        slots_, {}, [](const auto& element) { return element.second.expiry_time; }));
   }
   slots_[added->id] = {added, now + kIdleTimeout};
   ReportSessionCount();
@@ -54,10 +56,9 @@ StatusOr<std::shared_ptr<PublishSession>> SessionTable::AcceptRequest(
   return slot.session;
 }
 
-void SessionTable::FinishSession(const PublishSession& session,
-                                 std::unique_ptr<TreeVerifier> empty_verifier, MonotonicTime now) {
-  auto replacement = std::make_shared<PublishSession>(PublishSession{
-      session.id, session.signer, session.publish_id, session.dry_run, std::move(empty_verifier)});
+void SessionTable::FinishSession(const PublishSession& session, MonotonicTime now) {
+  auto replacement = std::make_shared<PublishSession>(session);
+  replacement->uploads.reset();
   const MutexLock lock(mutex_);
   const auto found = slots_.find(session.id);
   if (found == slots_.end()) return;
@@ -71,6 +72,17 @@ void SessionTable::RemoveSession(const std::string& session_id) {
   decltype(slots_)::node_type removed;
   const MutexLock lock(mutex_);
   removed = slots_.extract(session_id);
+  ReportSessionCount();
+}
+
+void SessionTable::RemoveExpiredSessions(MonotonicTime now) {
+  std::vector<std::shared_ptr<PublishSession>> removed;
+  const MutexLock lock(mutex_);
+  absl::erase_if(slots_, [&](const auto& element) {
+    if (now < element.second.expiry_time) return false;
+    removed.push_back(element.second.session);
+    return true;
+  });
   ReportSessionCount();
 }
 

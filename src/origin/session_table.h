@@ -18,16 +18,24 @@
 
 namespace zenith {
 
+// What a session needs until its commit is confirmed.
+struct SessionUploads {
+  std::unique_ptr<TreeVerifier> verifier;
+  std::unique_ptr<UploadCopier> copier;
+  std::shared_ptr<const UploadFilter::Interval> purge_interval;
+};
+
 struct PublishSession {
+  // Returns kUnknownSessionCode if the session is finished.
+  StatusOr<SessionUploads*> GetUploads() const;
+
   std::string id;
   PublicKey signer;
   std::string publish_id;
   bool dry_run = false;
-  std::unique_ptr<TreeVerifier> verifier;
-  uint64_t purge_revision = 0;  // Of the manifest at which the session began.
-  uint64_t start_revision = 0;  // Likewise.
-  std::unique_ptr<UploadCopier> copier;
-  std::shared_ptr<const UploadFilter::Interval> purge_interval;
+  uint64_t start_revision = 0;  // Of the manifest at which the session began.
+  MonotonicTime start_time;
+  std::shared_ptr<SessionUploads> uploads;  // Null once it is finished.
 };
 
 // A session id is random and lives in memory only, so a recorded request is worthless in any other
@@ -37,8 +45,8 @@ class SessionTable {
   static constexpr size_t kMaxSessionCount = 1024;
   static constexpr Duration kIdleTimeout = std::chrono::hours(1);
 
-  // Gives `session` its id and adds it, after removing the expired sessions and, if the table is
-  // full, the one that expires next. Refuses a `nonce` that it has seen recently.
+  // Gives `session` its id and adds it, after removing the one that expires next if the table is
+  // full. Refuses a `nonce` that it has seen recently.
   StatusOr<std::shared_ptr<PublishSession>> AddSession(PublishSession session,
                                                        const std::string& nonce, MonotonicTime now);
 
@@ -49,10 +57,10 @@ class SessionTable {
 
   // Releases the leases of a session whose commit is confirmed. For a while, a retry is still
   // answered and a replay still recognized, so the client cannot take either for a refusal.
-  void FinishSession(const PublishSession& session, std::unique_ptr<TreeVerifier> empty_verifier,
-                     MonotonicTime now);
+  void FinishSession(const PublishSession& session, MonotonicTime now);
 
   void RemoveSession(const std::string& session_id);
+  void RemoveExpiredSessions(MonotonicTime now);
 
  private:
   static constexpr Duration kFinishedTimeout = std::chrono::minutes(5);

@@ -42,7 +42,7 @@ TEST_F(SessionTableTest, ExpiresOnlyIdleSessions) {
   now_ += SessionTable::kIdleTimeout / 2;
   ASSERT_OK(SendRequest(active, 1));
   now_ += SessionTable::kIdleTimeout / 2;
-  AddSession();
+  table_.RemoveExpiredSessions(now_);
   EXPECT_EQ(SendRequest(idle, 1).code(), kUnknownSessionCode);
   EXPECT_OK(SendRequest(active, 2));
 }

@@ -9,16 +9,18 @@ struct TagChange {
   std::optional<uint64_t> old_revision;  // Unset if the tag is absent.
   std::optional<uint64_t> new_revision;  // Unset for a removal.
   TagHistory history;
-  bool changes_expiry = false;  // Of a tag that keeps its revision.
+  bool changes_expiry = false;    // Of a tag that keeps its revision.
+  bool postpones_expiry = false;  // Which needs no `overwrite`, so that a command can be repeated.
 
   bool HasEffect() const { return new_revision != old_revision || changes_expiry; }
 };
 
-// Without `overwrite`, a repeated command leaves a running lifetime as it is.
-bool ChangesExpiry(const Operation& operation, const TagChange& change) {
-  if (!change.old_revision || change.new_revision != change.old_revision) return false;
-  const bool has_expiry = change.history.GetExpiryRunTimeMs(*change.old_revision) > 0;
-  return operation.tag_lifetime_ms > 0 ? operation.overwrite || !has_expiry : has_expiry;
+// `expiry_ms` is the tag's next expiry, or 0 for none.
+void CompareExpiries(uint64_t expiry_ms, TagChange& change) {
+  if (!change.old_revision || change.new_revision != change.old_revision) return;
+  const uint64_t old_expiry_ms = change.history.GetExpiryRunTimeMs(*change.old_revision);
+  change.changes_expiry = expiry_ms != old_expiry_ms;
+  change.postpones_expiry = old_expiry_ms > 0 && expiry_ms > old_expiry_ms;
 }
 
 Status CheckForConflict(const RevisionRequest& request, const std::string& tag,
@@ -44,12 +46,12 @@ StatusOr<std::string> AuthorizeChange(const RevisionIndex& index, uint64_t head_
   }
   ZENITH_ASSIGN_OR_RETURN(std::string owner, index.GetTagOwner(operation.tag, head_revision));
   if (change.old_revision == operation.revision && !change.changes_expiry) return owner;
-  if (!operation.overwrite) {
+  if (!operation.overwrite && !change.postpones_expiry) {
     return AlreadyExistsError("tag {} already names revision {}; --move-tag {}",
                               Quote(operation.tag), *change.old_revision,
                               change.changes_expiry ? "changes its expiry" : "moves it");
   }
-  if (owner == principal.name) return owner;
+  if (owner == principal.name || principal.OwnsWholeTree()) return owner;
   return PermissionDeniedError(
       "publisher {} may not change tag {}, which {} has set; that needs the prefix /",
       Quote(principal.name), Quote(operation.tag),
@@ -84,7 +86,10 @@ Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint6
   if (operation.type == Operation::Type::kSetTag) {
     change.new_revision = operation.revision.value_or(request.revision);
   }
-  change.changes_expiry = ChangesExpiry(operation, change);
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(request.revision));
+  const uint64_t expiry_ms =
+      operation.tag_lifetime_ms > 0 ? record.run_time_ms + operation.tag_lifetime_ms : 0;
+  CompareExpiries(expiry_ms, change);
   ZENITH_RETURN_IF_ERROR(CheckForConflict(request, tag, change));
   ZENITH_ASSIGN_OR_RETURN(
       const std::string owner,
@@ -96,9 +101,8 @@ Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint6
     TagHistory history{request.revision,
                        std::max({change.history.highest_revision, change.old_revision.value_or(0),
                                  change.new_revision.value_or(0)})};
-    if (operation.tag_lifetime_ms > 0) {
-      ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(request.revision));
-      history.expiry_run_time_ms = record.run_time_ms + operation.tag_lifetime_ms;
+    if (expiry_ms > 0) {
+      history.expiry_run_time_ms = expiry_ms;
       history.expiring_revision = change.new_revision.value_or(0);
     }
     ZENITH_RETURN_IF_ERROR(index.SetTagHistory(writer, tag, history));

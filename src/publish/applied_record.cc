@@ -21,7 +21,7 @@ StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin,
   return std::nullopt;
 }
 
-StatusOr<std::optional<std::vector<TreePath>>> FindAppliedRemovals(OriginClient& origin) {
+StatusOr<std::optional<AppliedRemovals>> FindAppliedRemovals(OriginClient& origin) {
   const Manifest& head = origin.base_manifest();
   ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(origin, head));
   if (!record) return std::nullopt;
@@ -32,7 +32,20 @@ StatusOr<std::optional<std::vector<TreePath>>> FindAppliedRemovals(OriginClient&
   for (const RecordedOperation& operation : log.operations) {
     if (operation.type == Operation::Type::kRemove) paths.push_back(operation.path);
   }
-  return paths;
+  return AppliedRemovals{*record, std::move(paths)};
+}
+
+Status CheckTagIsUnchanged(OriginClient& origin, const std::string& tag, uint64_t revision) {
+  const Manifest& head = origin.base_manifest();
+  if (head.revision <= revision) return OkStatus();
+  const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const TagHistory history, index.GetTagHistory(tag));
+  if (history.changed_by <= revision) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(history.changed_by));
+  if (record && record->publish_id == origin.publish_id()) return OkStatus();
+  return AbortedError("conflict: tag {} was changed by revision {}, after this command began",
+                      Quote(tag), history.changed_by);
 }
 
 }  // namespace zenith

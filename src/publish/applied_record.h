@@ -13,8 +13,17 @@ namespace zenith {
 StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin,
                                                           const Manifest& head);
 
+struct AppliedRemovals {
+  RevisionRecord record;
+  std::vector<TreePath> paths;
+};
+
 // Returns the paths that the earlier commit with the publish id of `origin` removed, or nullopt if
 // there is none. A command that selects its paths from the current tree repeats these instead.
-StatusOr<std::optional<std::vector<TreePath>>> FindAppliedRemovals(OriginClient& origin);
+StatusOr<std::optional<AppliedRemovals>> FindAppliedRemovals(OriginClient& origin);
+
+// Returns a conflict if another publish id has changed `tag` between `revision` and the base
+// manifest of `origin`.
+Status CheckTagIsUnchanged(OriginClient& origin, const std::string& tag, uint64_t revision);
 
 }  // namespace zenith

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/purge_list.h"
 #include "http/protocol.h"
 #include "publish/applied_record.h"
 #include "publish/origin_connection.h"
@@ -20,7 +21,12 @@ using std::chrono::milliseconds;
 // that would leave the outcome of a commit unknown.
 constexpr uint64_t kMaxCommitObjectBytes = 960 * kKiB;
 
-constexpr char kTakeoverPayload[] = "zenith/takeover";
+constexpr char kOutdatedPayload[] = "zenith/outdated";
+
+Status MarkOutdated(Status error) {
+  error.SetPayload(kOutdatedPayload, absl::Cord());
+  return error;
+}
 
 // Returns the length of the longest prefix of `objects` that fits in one request.
 size_t CountObjectsThatFit(std::span<const UploadObject> objects) {
@@ -39,8 +45,9 @@ class HttpOriginClient final : public OriginClient {
 
   const std::string& publish_id() const override { return connection_->publish_id(); }
   PublicKey GetSigner() const override { return connection_->GetSigner(); }
-  bool HasChangedOrigin() const override { return connection_->HasChangedOrigin(); }
   const Manifest& base_manifest() const override { return connection_->base_manifest(); }
+  uint64_t GetStartRevision() const override { return connection_->start_revision(); }
+  uint64_t GetContentRevision() const override { return connection_->content_revision(); }
 
   StatusOr<Manifest> FetchCurrentManifest() override {
     connection_->EndSession();
@@ -89,10 +96,13 @@ class HttpOriginClient final : public OriginClient {
   }
 
   Status Upload(std::span<const UploadObject> objects) override {
+    const auto check_purges = [this] {
+      return CheckNoPurgeSince(GetContentRevision(), connection_->GetSessionManifest());
+    };
     while (!objects.empty()) {
       const size_t count = CountObjectsThatFit(objects);
       ZENITH_RETURN_IF_ERROR(
-          connection_->Call(RequestType::kUpload, "", objects.first(count)).status());
+          connection_->Call(RequestType::kUpload, "", objects.first(count), check_purges).status());
       objects = objects.subspan(count);
     }
     return OkStatus();
@@ -126,7 +136,7 @@ class HttpOriginClient final : public OriginClient {
     }
     if (!status.ok()) return MakeCommitError(status, progress.may_be_applied);
     status = WaitForConfirmation(progress);
-    if (IsRefusedAfterTakeover(status)) return MakeCommitError(status, /*may_be_applied=*/true);
+    if (IsRefusedAtOtherRevision(status)) return MakeCommitError(status, /*may_be_applied=*/true);
     if (!new_key_list.empty() && progress.reply.state == State::kConfirmed &&
         !progress.reply.needs_comparison) {
       connection_->RecordKeyList(new_key_list);
@@ -134,12 +144,25 @@ class HttpOriginClient final : public OriginClient {
     return progress.reply;
   }
 
+  StatusOr<bool> ConfirmBaseRevision() override {
+    const MonotonicTime deadline =
+        GetMonotonicTime() + options_.confirm_timeout.value_or(kBaseConfirmTimeout);
+    bool is_confirmed = false;
+    do {
+      const StatusOr<bool> reply = RequestConfirmation();
+      if (!reply.ok() && !IsTransient(reply.status())) return reply;
+      is_confirmed = reply.value_or(false);
+    } while (!is_confirmed && GetMonotonicTime() < deadline &&
+             SleepUnlessStopped(kConfirmationPollDelay, options_.stop_token));
+    return is_confirmed;
+  }
+
   StatusOr<std::string> CollectGarbage(std::string_view parameters) override {
     return WaitForReport(RequestType::kCollectGarbage, parameters);
   }
 
   StatusOr<std::string> Purge(std::string_view request) override {
-    return WaitForReport(RequestType::kPurge, request);
+    return WaitForReport(RequestType::kPurge, request, [this] { return CheckBaseIsCurrent(); });
   }
 
   StatusOr<uint64_t> FetchHeadAgeMilliseconds() override {
@@ -157,10 +180,12 @@ class HttpOriginClient final : public OriginClient {
   }
 
  private:
-  StatusOr<std::string> WaitForReport(RequestType type, std::string_view message) {
+  StatusOr<std::string> WaitForReport(RequestType type, std::string_view message,
+                                      const std::function<Status()>& check_session = nullptr) {
     CollectReply reply;
     while (!reply.finished) {
-      ZENITH_ASSIGN_OR_RETURN(const std::string bytes, connection_->Call(type, message, {}));
+      ZENITH_ASSIGN_OR_RETURN(const std::string bytes,
+                              connection_->Call(type, message, {}, check_session));
       ZENITH_ASSIGN_OR_RETURN(reply, DecodeCollectReply(bytes));
     }
     return reply.report;
@@ -175,23 +200,49 @@ class HttpOriginClient final : public OriginClient {
     CommitReply reply;                 // The most advanced answer so far.
   };
 
-  bool IsRefusedAfterTakeover(const Status& error) const {
-    return (absl::IsNotFound(error) || absl::IsAborted(error)) && HasChangedOrigin();
+  // A restart and a takeover look alike, also behind a load balancer. Either is harmless if the new
+  // session has found the same revision.
+  Status CheckBaseIsCurrent() const {
+    const uint64_t revision = connection_->GetSessionManifest().revision;
+    if (revision == base_manifest().revision) return OkStatus();
+    return MarkOutdated(AbortedError(
+        "conflict: this command has read revision {}, but the origin has restarted or was "
+        "replaced, and has revision {}; nothing was committed",
+        base_manifest().revision, revision));
+  }
+
+  bool IsRefusedAtOtherRevision(const Status& error) const {
+    return (absl::IsNotFound(error) || absl::IsAborted(error)) && !CheckBaseIsCurrent().ok();
   }
 
   Status MakeCommitError(const Status& cause, bool may_be_applied) const {
     Status error = may_be_applied ? MakeUnknownOutcomeError(cause, publish_id()) : cause;
-    if (IsRefusedAfterTakeover(cause)) error.SetPayload(kTakeoverPayload, absl::Cord());
-    return error;
+    return IsRefusedAtOtherRevision(cause) ? MarkOutdated(std::move(error)) : error;
   }
 
-  // The commit of a change that is already applied stores nothing, and only waits.
+  // A change with content continues at another revision, because its source may be a pipe, and the
+  // origin compares all that it writes with its base. The commit of a change that is already
+  // applied stores nothing, and only waits.
   Status CheckCommitIsNotOutdated(const CommitProgress& progress) {
     const Manifest manifest = connection_->GetSessionManifest();
-    Status status = connection_->CheckNoPurgeSinceStart(manifest);
-    if (status.ok() || !progress.adds_content) return OkStatus();
+    Status status = progress.adds_content ? CheckNoPurgeSince(GetContentRevision(), manifest)
+                                          : CheckBaseIsCurrent();
+    if (status.ok()) return status;
     ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(*this, manifest));
     return record ? OkStatus() : status;
+  }
+
+  StatusOr<bool> RequestConfirmation() {
+    const StatusOr<std::string> bytes = connection_->Call(RequestType::kConfirmStart, "", {},
+                                                          [this] { return CheckBaseIsCurrent(); });
+    if (absl::IsInvalidArgument(bytes.status())) {
+      // An origin up to 0.5.0 only lists its replicas' revisions.
+      ZENITH_ASSIGN_OR_RETURN(const std::string status, GetServerStatus());
+      return HasReplicaQuorum(status, base_manifest().revision);
+    }
+    ZENITH_RETURN_IF_ERROR(bytes.status());
+    ZENITH_ASSIGN_OR_RETURN(const CommitReply reply, DecodeCommitReply(*bytes));
+    return reply.state == State::kConfirmed;
   }
 
   StatusOr<QueryReply> Query(const QueryMessage& query) {
@@ -214,8 +265,7 @@ class HttpOriginClient final : public OriginClient {
     HttpClientRequest request = connection_->MakeHttpRequest(
         RequestType::kCommit, session_id, progress.message,
         needs_objects ? progress.objects : std::span<const UploadObject>());
-    request.headers.Add(kStartRevisionHeader,
-                        std::to_string(options_.start_revision.value_or(base_manifest().revision)));
+    request.headers.Add(kStartRevisionHeader, std::to_string(GetStartRevision()));
     request.total_timeout = total_timeout;
     bool was_refused = false;
     const StatusOr<std::string> bytes = connection_->Send(std::move(request), &was_refused);
@@ -270,8 +320,8 @@ class HttpOriginClient final : public OriginClient {
 
 }  // namespace
 
-bool IsLostInTakeover(const Status& error) {
-  return error.GetPayload(kTakeoverPayload).has_value();
+bool IsDecisionOutdated(const Status& error) {
+  return error.GetPayload(kOutdatedPayload).has_value();
 }
 
 Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id) {

@@ -20,6 +20,18 @@
 
 namespace zenith {
 
+// What a command records once, for all its clients. They begin one after the other.
+struct CommandState {
+  // The origin's revision when the first client began. Later changes of the paths and tags that the
+  // command writes are conflicts.
+  std::optional<uint64_t> start_revision;
+  // The same, unless the command has since checked its content against the purges itself. After a
+  // later purge, a new session sends no content: the origin cannot tell that it predates the purge.
+  std::optional<uint64_t> content_revision;
+  std::string publish_id;    // Of the latest client.
+  uint64_t origin_rank = 0;  // See OriginSelector::GetHighestRank.
+};
+
 struct OriginClientOptions {
   std::string url;  // Or several, separated by commas: an origin and its standbys.
   // Names this change. The origin applies each id once. Empty: a random one.
@@ -33,11 +45,7 @@ struct OriginClientOptions {
   // How long Commit waits for the replicas once the revision is durable at the origin. Unset: 30
   // seconds plus the time since Begin, because a large publish also takes long to replicate.
   std::optional<Duration> confirm_timeout;
-  // The manifest's `purge_revision` when the command began, if that was before this client. After a
-  // later purge, a new session sends no content: the origin cannot tell that it predates the purge.
-  std::optional<uint64_t> purge_revision;
-  // Likewise its `revision`. A commit that changes a tag conflicts with later changes of that tag.
-  std::optional<uint64_t> start_revision;
+  std::shared_ptr<CommandState> command;  // Null if this is the command's only client.
   // Makes every call return Cancelled soon.
   std::stop_token stop_token;
   OriginTrustOptions trust;
@@ -59,11 +67,12 @@ class OriginClient {
 
   virtual const std::string& publish_id() const = 0;
   virtual PublicKey GetSigner() const = 0;
-  // Whether it has moved to another of its URLs, as after a takeover.
-  virtual bool HasChangedOrigin() const { return false; }
 
   // The origin's manifest at the time of Begin.
   virtual const Manifest& base_manifest() const = 0;
+  // See CommandState.
+  virtual uint64_t GetStartRevision() const = 0;
+  virtual uint64_t GetContentRevision() const = 0;
 
   // Replaces the session by a new one, and returns the origin's manifest at that time.
   virtual StatusOr<Manifest> FetchCurrentManifest() = 0;
@@ -102,6 +111,11 @@ class OriginClient {
                                        std::span<const UploadObject> last_objects = {},
                                        std::optional<uint64_t> base_revision = std::nullopt) = 0;
 
+  // For a command that has nothing to commit. Waits for up to `confirm_timeout`, and returns
+  // whether base_manifest is confirmed, and was the newest confirmed revision or later at the time
+  // of Begin.
+  virtual StatusOr<bool> ConfirmBaseRevision() = 0;
+
   // Runs the origin's garbage collector with `parameters`, waits for it, and returns its report.
   // Needs a key for the whole tree.
   virtual StatusOr<std::string> CollectGarbage(std::string_view parameters) = 0;
@@ -116,9 +130,10 @@ class OriginClient {
   virtual StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& message) = 0;
 };
 
-// Whether `error` is that of a commit whose uploads or base revision only a replaced origin had.
-// The command may then start over with the same publish id.
-bool IsLostInTakeover(const Status& error);
+// Whether the client has refused or lost a change because it had to begin another session, whose
+// origin has another revision, as after a takeover. What the command has decided on base_manifest
+// may then be wrong, so it must decide again with a new client and the same publish id, or fail.
+bool IsDecisionOutdated(const Status& error);
 
 // Returns the kUnknown error of a commit with `publish_id` whose outcome `cause` has hidden.
 Status MakeUnknownOutcomeError(const Status& cause, std::string_view publish_id);

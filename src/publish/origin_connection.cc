@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "catalog/purge_list.h"
 #include "format/trace.h"
 #include "http/protocol.h"
 #include "publish/tuning.h"
@@ -21,20 +20,28 @@ bool IsOutcomeUnknown(StatusCode code) {
          code == StatusCode::kUnknown;
 }
 
+}  // namespace
+
 bool IsTransient(const Status& status) {
   return IsOutcomeUnknown(status.code()) || status.code() == kUnknownSessionCode;
 }
 
-}  // namespace
-
 StatusOr<std::unique_ptr<OriginConnection>> OriginConnection::Open(OriginClientOptions options,
                                                                    const PrivateKey& key) {
-  ZENITH_ASSIGN_OR_RETURN(auto origins, OriginSelector::Create(options.url, options.stop_token));
+  if (options.command == nullptr) options.command = std::make_shared<CommandState>();
+  CommandState& command = *options.command;
+  ZENITH_ASSIGN_OR_RETURN(
+      auto origins, OriginSelector::Create(options.url, options.stop_token, command.origin_rank));
   if (!options.publish_id.empty()) ZENITH_RETURN_IF_ERROR(ValidatePublishId(options.publish_id));
   ZENITH_ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::Create());
   auto connection = std::make_unique<OriginConnection>(std::move(options), key, std::move(http),
                                                        std::move(origins));
   ZENITH_RETURN_IF_ERROR(connection->Connect());
+  const uint64_t revision = connection->base_manifest_.revision;
+  command.start_revision = connection->start_revision_ = command.start_revision.value_or(revision);
+  command.content_revision = connection->content_revision_ =
+      command.content_revision.value_or(revision);
+  command.publish_id = connection->publish_id_;
   return connection;
 }
 
@@ -48,6 +55,12 @@ OriginConnection::OriginConnection(OriginClientOptions options, PrivateKey key,
       http_(std::move(http)),
       origins_(std::move(origins)),
       authenticator_(options_.trust, origins_->first_url(), key_.public_key()) {}
+
+OriginConnection::~OriginConnection() {
+  EndSession();
+  uint64_t& rank = options_.command->origin_rank;
+  rank = std::max(rank, origins_->GetHighestRank());
+}
 
 Status OriginConnection::Connect() {
   return Retry(options_.retry_timeout, [this] { return EnsureSession().status(); });
@@ -98,11 +111,12 @@ StatusOr<std::string> OriginConnection::GetDocument(std::string_view url_path) {
 }
 
 StatusOr<std::string> OriginConnection::Call(RequestType type, std::string_view message,
-                                             std::span<const UploadObject> objects) {
+                                             std::span<const UploadObject> objects,
+                                             const std::function<Status()>& check_session) {
   StatusOr<std::string> reply;
   ZENITH_RETURN_IF_ERROR(Retry(options_.retry_timeout, [&]() -> Status {
     ZENITH_ASSIGN_OR_RETURN(const std::string session_id, EnsureSession());
-    if (!objects.empty()) ZENITH_RETURN_IF_ERROR(CheckNoPurgeSinceStart(GetSessionManifest()));
+    if (check_session) ZENITH_RETURN_IF_ERROR(check_session());
     reply = Send(MakeHttpRequest(type, session_id, message, objects));
     if (reply.status().code() == kUnknownSessionCode) InvalidateSession(session_id);
     return reply.status();
@@ -192,11 +206,6 @@ void OriginConnection::InvalidateSession(const std::string& session_id) {
 Manifest OriginConnection::GetSessionManifest() {
   const MutexLock lock(mutex_);
   return session_manifest_;
-}
-
-Status OriginConnection::CheckNoPurgeSinceStart(const Manifest& manifest) const {
-  return CheckNoPurgeSince(options_.purge_revision.value_or(base_manifest_.purge_revision),
-                           manifest);
 }
 
 StatusOr<HttpClientResponse> OriginConnection::SendToOrigin(HttpClientRequest request) {

@@ -11,6 +11,9 @@
 
 namespace zenith {
 
+// Whether a repetition of the request may succeed.
+bool IsTransient(const Status& status);
+
 // Holds one session at a time, and begins another after a restart of the origin or a takeover.
 // OriginClient documents the methods that it shares. Thread-safe.
 class OriginConnection {
@@ -22,22 +25,25 @@ class OriginConnection {
 
   OriginConnection(OriginClientOptions options, PrivateKey key, std::unique_ptr<HttpClient> http,
                    std::unique_ptr<OriginSelector> origins);
-  ~OriginConnection() { EndSession(); }
+  ~OriginConnection();
 
   const OriginClientOptions& options() const { return options_; }
   const std::string& publish_id() const { return publish_id_; }
   const Manifest& base_manifest() const { return base_manifest_; }
+  uint64_t start_revision() const { return start_revision_; }
+  uint64_t content_revision() const { return content_revision_; }
   MonotonicTime begin_time() const { return begin_time_; }
   PublicKey GetSigner() const { return key_.public_key(); }
   std::string GetUrl() const { return origins_->GetSelection().url; }
-  bool HasChangedOrigin() const { return GetUrl() != first_selected_url_; }
 
   // These retry transient errors.
   Status Connect();
   StatusOr<std::string> GetObject(const ObjectRef& object);
   StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset, uint64_t size);
+  // `check_session`, if set, can refuse each session before it receives the request.
   StatusOr<std::string> Call(RequestType type, std::string_view message,
-                             std::span<const UploadObject> objects);
+                             std::span<const UploadObject> objects,
+                             const std::function<Status()>& check_session = nullptr);
 
   // Calls `attempt` until it succeeds, fails permanently, or has failed for `timeout`.
   Status Retry(Duration timeout, const std::function<Status()>& attempt);
@@ -56,7 +62,6 @@ class OriginConnection {
   // Makes the next request begin a session, unless one has replaced `session_id` already.
   void InvalidateSession(const std::string& session_id);
   Manifest GetSessionManifest();
-  Status CheckNoPurgeSinceStart(const Manifest& manifest) const;
   // Stores the encoded, confirmed `key_list` for later commands, if the origin signs its responses.
   void RecordKeyList(const std::string& key_list);
 
@@ -78,9 +83,11 @@ class OriginConnection {
   const PrivateKey key_;
   const std::unique_ptr<HttpClient> http_;
   const std::unique_ptr<OriginSelector> origins_;
-  const std::string first_selected_url_ = GetUrl();
   const MonotonicTime begin_time_ = GetMonotonicTime();
-  Manifest base_manifest_;  // Constant after Connect.
+  // These three are constant after Open.
+  Manifest base_manifest_;
+  uint64_t start_revision_ = 0;
+  uint64_t content_revision_ = 0;
   std::atomic<uint64_t> next_sequence_number_ = 0;
   std::atomic<bool> has_responded_ = false;
 

@@ -5,32 +5,36 @@
 #include <future>
 
 #include "http/server.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
 class FakeServer {
  public:
-  FakeServer() {
+  explicit FakeServer(Duration delay = {}) : delay_(delay) {
     HttpServerOptions options;
     options.listen_address = {"127.0.0.1", 0};
     server_ =
         HttpServer::Start(options, [this](const HttpRequest&, const HttpResponder& responder) {
           const MutexLock lock(mutex_);
+          std::this_thread::sleep_for(delay_);
           responder.Send(MakeJsonResponse(200, status_));
         }).value();
   }
 
-  void BecomeOrigin(uint64_t first_revision, uint64_t limit) {
+  void BecomeOrigin(uint64_t first_revision, uint64_t limit, bool has_quorum = true) {
     const MutexLock lock(mutex_);
-    status_ = fmt::format(
-        R"({{"role":"origin","problem":"","epoch":{{"first_revision":{},"limit":{}}}}})",
-        first_revision, limit);
+    status_ =
+        fmt::format(R"({{"role":"origin","problem":"","epoch":{{"first_revision":{},"limit":{}}},)"
+                    R"("replicas":[{{"revision":{},"problem":""}}]}})",
+                    first_revision, limit, has_quorum ? "1" : "null");
   }
 
   std::string url() const { return server_->url(); }
 
  private:
+  const Duration delay_;
   Mutex mutex_;
   std::string status_ ABSL_GUARDED_BY(mutex_) =
       R"({"role":"standby","problem":"waiting","epoch":null})";
@@ -56,6 +60,20 @@ TEST(OriginSelectorTest, FollowsTheSuccessorOfAnOriginThatHasOutbidIt) {
   standby.BecomeOrigin(1002, 2001);
   WaitForSelection(*selector, standby.url());
   EXPECT_NE(selector->GetSelection().stop_token, first_token);
+}
+
+TEST(OriginSelectorTest, WaitsForALateSuccessorOfAnOriginThatMayBeReplaced) {
+  FakeServer origin;
+  FakeServer successor(2 * publish_tuning::kLateOriginStatusTimeout);
+  const std::string urls = origin.url() + "," + successor.url();
+  origin.BecomeOrigin(1, 1001, /*has_quorum=*/false);
+  successor.BecomeOrigin(1002, 2001);
+  const auto selector = OriginSelector::Create(urls, {}).value();
+  EXPECT_EQ(selector->GetSelection().url, successor.url());
+  origin.BecomeOrigin(1, 1001);
+  EXPECT_EQ(
+      OriginSelector::Create(urls, {}, selector->GetHighestRank()).value()->GetSelection().url,
+      successor.url());
 }
 
 TEST(OriginSelectorTest, NormalizesTheListAndRefusesAnEmptyUrl) {

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "catalog/revision_index.h"
 #include "format/catalog_codec.h"
+#include "publish/applied_record.h"
 #include "publish/batch_stream.h"
 #include "publish/compaction/compactor.h"
 #include "publish/deduplicator.h"
@@ -45,6 +46,32 @@ Status ValidatePublishOptions(const PublishOptions& options) {
 }
 
 namespace {
+
+// The result lacks its root catalog.
+Operation OutlineOperation(const PathChange& change) {
+  if (change.type == PathChange::Type::kRemove) return Operation::MakeRemove(change.path);
+  if (change.type == PathChange::Type::kMerge || change.type == PathChange::Type::kRepack) {
+    return Operation::MakeMerge(change.path, {});
+  }
+  return change.type == PathChange::Type::kOverlay ? Operation::MakeOverlay(change.path, {})
+                                                   : Operation::MakePut(change.path, {});
+}
+
+// Returns whether the content may be uploaded. That of a repeated command is only compared after a
+// purge, which may have removed a part of it.
+StatusOr<bool> AdmitUploads(const DraftStore& draft, const PublishOptions& options,
+                            ReviewOptions& review) {
+  std::vector<Operation> operations(options.changes.size());
+  std::ranges::transform(options.changes, operations.begin(), OutlineOperation);
+  const Status status = ReviewBeforeUpload(draft, operations, review);
+  const Manifest& head = draft.origin().base_manifest();
+  if (options.may_be_repeated && (!status.ok() || head.purge_revision > 0)) {
+    ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(draft.origin(), head));
+    if (record) return status.ok() && record->revision >= head.purge_revision;
+  }
+  ZENITH_RETURN_IF_ERROR(status);
+  return true;
+}
 
 // Turns each change into an operation, and uploads what that operation references.
 class ChangePreparer {
@@ -234,18 +261,12 @@ class ChangePreparer {
 
   // The result lacks its root catalog if `change` has a source.
   StatusOr<Operation> MakeOperation(const PathChange& change) {
-    if (change.type == PathChange::Type::kRemove) return Operation::MakeRemove(change.path);
-    ObjectRef root_catalog;
-    if (!change.HasSource()) {
+    Operation operation = OutlineOperation(change);
+    if (change.type == PathChange::Type::kSymlink) {
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr base, draft_.LookUpBase(change.path));
-      ZENITH_ASSIGN_OR_RETURN(root_catalog, WriteSymlink(change, base));
+      ZENITH_ASSIGN_OR_RETURN(operation.root_catalog, WriteSymlink(change, base));
     }
-    if (change.type == PathChange::Type::kMerge || change.type == PathChange::Type::kRepack) {
-      return Operation::MakeMerge(change.path, root_catalog);
-    }
-    return change.type == PathChange::Type::kOverlay
-               ? Operation::MakeOverlay(change.path, root_catalog)
-               : Operation::MakePut(change.path, root_catalog);
+    return operation;
   }
 
   PackWriter::PackConsumer GetPackConsumer() {
@@ -342,9 +363,10 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
       const PrivateKeyDetector key_detector,
       PrivateKeyDetector::Load([&origin](const ObjectRef& ref) { return origin.GetObject(ref); },
                                origin.base_manifest().key_list));
-  ObjectUploader uploader(origin, options.dry_run, stats);
   DraftStore draft(origin);
   ReviewOptions review = options.review;
+  ZENITH_ASSIGN_OR_RETURN(const bool admits_uploads, AdmitUploads(draft, options, review));
+  ObjectUploader uploader(origin, options.dry_run || !admits_uploads, stats);
   ZENITH_ASSIGN_OR_RETURN(
       std::vector<Operation> operations,
       ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges(review.guard));
@@ -358,9 +380,11 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
 }
 
 bool CanStartOver(const PublishOptions& options, const Status& error) {
-  return (absl::IsNotFound(error) || IsLostInTakeover(error)) &&
+  return (absl::IsNotFound(error) || IsDecisionOutdated(error)) &&
          std::ranges::all_of(options.changes, [](const auto& change) {
-           if (!change.HasSource() || change.open_source) return true;
+           if (!change.HasSource() || change.open_source ||
+               change.type == PathChange::Type::kRepack)
+             return true;
            struct stat attributes {};
            return change.source != "-" && stat(change.source.c_str(), &attributes) == 0 &&
                   (S_ISDIR(attributes.st_mode) || S_ISREG(attributes.st_mode));

@@ -60,6 +60,7 @@ struct PublishOptions {
   uint64_t tag_lifetime_ms = 0;     // See Operation.
   bool move_tags = false;           // Whether a tag may exist already.
   bool dry_run = false;             // Must match the OriginClient.
+  bool may_be_repeated = false;     // Whether an earlier command may have applied the publish id.
   bool are_deltas_disabled = false;
   bool compacts_shared_packs = false;  // Whether a repack ignores the files at other paths.
   int thread_count = 1;
@@ -78,8 +79,8 @@ Status ValidatePublishOptions(const PublishOptions& options);
 StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,
                                      PublishStats& stats);
 
-// True if `error` says that the origin lost objects of the publish, as it does when it crashes, and
-// every source can be read a second time.
+// True if `error` says that the origin lost objects of the publish, as it does when it crashes, or
+// that the publish is outdated, and every source can be read a second time.
 bool CanStartOver(const PublishOptions& options, const Status& error);
 
 }  // namespace zenith

@@ -82,13 +82,14 @@ inline constexpr uint64_t kUploadBatchBytes = 3 * kMiB;
 inline constexpr size_t kMaxUploadBatchObjectCount = 256;
 // The default wait for the replicas is this plus the time that the publish has taken so far.
 inline constexpr Duration kBaseConfirmTimeout = 30s;
+inline constexpr Duration kConfirmationPollDelay = 100ms;
 // An origin that has never answered is more likely a wrong URL than one that restarts.
 inline constexpr Duration kFirstContactTimeout = 5s;
 // A busy origin may be slow to respond. An abort is optional, since the origin expires sessions.
 inline constexpr std::chrono::milliseconds kOriginStallTimeout{60'000};
 inline constexpr std::chrono::milliseconds kAbortTimeout{2'000};
 // With several origin URLs, a command polls the status of each. After the first that accepts
-// publishes, it waits only briefly for the others.
+// publishes, it waits only briefly for the others, unless that one may have been replaced.
 inline constexpr Duration kOriginStatusInterval = 500ms;
 inline constexpr std::chrono::milliseconds kOriginStatusTimeout{3'000};
 inline constexpr Duration kLateOriginStatusTimeout = 200ms;

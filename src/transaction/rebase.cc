@@ -110,8 +110,9 @@ class LogRebaser {
     return OkStatus();
   }
 
-  // For a file that was written in place: its content gets no permission that it lacks in either
-  // base, and a private one keeps its owner and group.
+  // For a file that was written in place: nobody can read or run its content who cannot in either
+  // base, and a private one keeps its owner and group. Those who can read it get the new base's
+  // permissions.
   Status RestrictPermissions(WorkNode& node, const EntryPtr& old_root) {
     const Entry& entry = *entries_.at(&node);
     const TreePath path = GetBasePath(node);
@@ -123,7 +124,9 @@ class LogRebaser {
       unknown_owner_paths_.AddPath(FormatTreePath(path));
     }
     if (!node.has_own_mode) {
-      const uint32_t permissions = (old_entry ? old_entry->mode : node.mode) & entry.mode;
+      const uint32_t common_bits = (old_entry ? old_entry->mode : node.mode) & entry.mode;
+      const uint32_t read_bits = common_bits & (S_IRUSR | S_IRGRP | S_IROTH);
+      const uint32_t permissions = common_bits | (entry.mode & (read_bits >> 1 | read_bits >> 2));
       node.mode = S_IFREG | permissions;
       node.has_own_mode = permissions != entry.mode;
     }

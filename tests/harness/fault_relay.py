@@ -7,7 +7,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 # In the envelope of docs/publish-protocol.md, the type follows the version and the signer's key.
 REQUEST_TYPE_OFFSET = len(b"zenith-publish\n") + 1 + 32
 QUERY_REQUEST_TYPE = 2
+UPLOAD_REQUEST_TYPE = 3
 COMMIT_REQUEST_TYPE = 4
+PURGE_REQUEST_TYPE = 8
+CONFIRM_REQUEST_TYPE = 10
 
 
 class RelayHandler(BaseHTTPRequestHandler):

@@ -27,16 +27,6 @@ constexpr uint64_t kSearchCacheBytes = 8 * kMiB;
 // A smaller tree is searched under the commit lock, within about 40 ms.
 constexpr uint64_t kMinPresearchedEntryCount = 10'000;
 
-std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
-  return fmt::format("symlink {} with target {} would lead to no file of the repository",
-                     Quote(FormatTreePath(path)), Quote(link.symlink_target));
-}
-
-StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path) {
-  ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, LinkResolver(reader, root).ResolvePath(path));
-  return target >= LinkTarget::kFile;
-}
-
 // Returns the links of `top` that lead to no file if the repository holds only `top`, at `path`.
 StatusOr<std::vector<TreePath>> ListDependentLinks(const TreeReader& reader, const TreePath& path,
                                                    const Entry& top) {
@@ -324,6 +314,16 @@ class BrokenLinkFinder {
 };
 
 }  // namespace
+
+std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
+  return fmt::format("symlink {} with target {} would lead to no file of the repository",
+                     Quote(FormatTreePath(path)), Quote(link.symlink_target));
+}
+
+StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path) {
+  ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, LinkResolver(reader, root).ResolvePath(path));
+  return target >= LinkTarget::kFile;
+}
 
 StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
                                                     std::span<const Operation> operations,

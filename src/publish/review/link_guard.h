@@ -24,6 +24,10 @@ enum class LinkSearch {
   kWholeChange,
 };
 
+// Whether `path` in `root` resolves to a file, or to a directory that holds one.
+StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path);
+std::string DescribeBrokenLink(const TreePath& path, const Entry& link);
+
 // Returns a sentence about a link that leads to no file after `change`, the result of `operations`,
 // and that either did so before or is what an operation writes. Returns nullopt if it finds none.
 StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,

@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "catalog/revision_index.h"
+#include "catalog/purge_list.h"
+#include "catalog/tree_conflicts.h"
 #include "catalog/tree_diff.h"
 #include "catalog/tree_operations.h"
 #include "publish/applied_record.h"
@@ -45,29 +46,63 @@ StatusOr<std::optional<TreePath>> FindFurtherChange(const TreeChange& change,
   return further_path;
 }
 
+// Returns the record of the revision at which the command began or, if a takeover has dropped that
+// unconfirmed revision, of the newest one before it.
+StatusOr<RevisionRecord> FindStartRecord(const RevisionIndex& index, uint64_t start_revision) {
+  ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
+  const auto later =
+      std::ranges::upper_bound(records, start_revision, {}, &RevisionRecord::revision);
+  bool may_have_expired = later == records.begin();
+  if (!may_have_expired && std::prev(later)->revision != start_revision) {
+    ZENITH_ASSIGN_OR_RETURN(may_have_expired, index.HasExpiry({later, records.end()}));
+  }
+  if (!may_have_expired) return *std::prev(later);
+  return AbortedError(
+      "conflict: this change began at revision {}, which the origin no longer has; nothing was "
+      "committed",
+      start_revision);
+}
+
+StatusOr<RevisionRecord> SelectBaseRecord(const DraftStore& draft, const ReviewOptions& options) {
+  if (options.base_record) return *options.base_record;
+  const Manifest& head = draft.origin().base_manifest();
+  const uint64_t start_revision = draft.origin().GetStartRevision();
+  const std::string name = options.base_revision.value_or(std::to_string(start_revision));
+  if (name == std::to_string(head.revision)) return RevisionRecord{head.revision, head.root};
+  ZENITH_ASSIGN_OR_RETURN(const auto index,
+                          RevisionIndex::Open(draft.reader(), head.revision_index));
+  if (!options.base_revision) return FindStartRecord(index, start_revision);
+  const StatusOr<uint64_t> revision =
+      ResolveRevisionName(draft.reader(), head.revision_index, name);
+  StatusOr<RevisionRecord> record =
+      revision.ok() ? index.GetRevision(*revision) : revision.status();
+  return record.ok() ? record : FailedPreconditionError("base revision: {}", record.status());
+}
+
 class ChangeReviewer {
  public:
-  ChangeReviewer(const DraftStore& draft, const std::vector<Operation>& operations)
+  ChangeReviewer(const DraftStore& draft, const std::vector<Operation>& operations,
+                 RevisionRecord base)
       : draft_(draft),
         reader_(draft.reader()),
         head_(draft.origin().base_manifest()),
         operations_(operations),
-        base_{head_.revision, head_.root} {}
+        base_(std::move(base)) {}
 
-  uint64_t base_revision() const { return base_.revision; }
-
-  Status SelectBaseRevision(const std::string& name) {
-    ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
-                            ResolveRevisionName(reader_, head_.revision_index, name));
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
-                            RevisionIndex::Open(reader_, head_.revision_index));
-    ZENITH_ASSIGN_OR_RETURN(base_, index.GetRevision(revision));
-    return OkStatus();
+  Status ReviewWithoutContent(const LossGuardOptions& guard) const {
+    if (std::ranges::any_of(operations_, &Operation::AddsContent)) {
+      ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(draft_.origin().GetContentRevision(), head_));
+    }
+    if (!guard.Allows(GuardRule::kPurgedContent)) ZENITH_RETURN_IF_ERROR(CheckBaseIsAfterPurges());
+    if (base_.revision == head_.revision) return OkStatus();
+    TreeOperationContext context = MakeContext(head_);
+    context.has_content = false;
+    const Status status = ApplyTreeOperations(context, operations_).status();
+    return IsConflict(status) ? status : OkStatus();
   }
 
   // Returns whether the tree changes.
   StatusOr<bool> ReviewChange(const LossGuardOptions& guard, ChangeSummary* summary) const {
-    if (!guard.Allows(GuardRule::kPurgedContent)) ZENITH_RETURN_IF_ERROR(CheckBaseIsAfterPurges());
     ZENITH_ASSIGN_OR_RETURN(const TreeChange change, PreviewChange(head_, operations_));
     ZENITH_RETURN_IF_ERROR(CheckRules(change, guard));
     std::vector<TreePath> paths;
@@ -180,15 +215,19 @@ class ChangeReviewer {
                                    fmt::join(violations, "; "), violated_rules.FormatAllowOption());
   }
 
+  TreeOperationContext MakeContext(const Manifest& head) const {
+    return {.reader = reader_,
+            .writer = draft_.writer(),
+            .head = head,
+            .base_revision = base_.revision,
+            .base_root = base_.root,
+            .edit_time = {.seconds = GetUnixSeconds()}};
+  }
+
   StatusOr<TreeChange> PreviewChange(const Manifest& head, std::span<const Operation> operations,
                                      bool detects_conflicts = true) const {
-    const TreeOperationContext context{.reader = reader_,
-                                       .writer = draft_.writer(),
-                                       .head = head,
-                                       .base_revision = base_.revision,
-                                       .base_root = base_.root,
-                                       .edit_time = {.seconds = GetUnixSeconds()},
-                                       .detects_conflicts = detects_conflicts};
+    TreeOperationContext context = MakeContext(head);
+    context.detects_conflicts = detects_conflicts;
     ZENITH_ASSIGN_OR_RETURN(EntryPtr before, reader_.LoadRoot(head.root));
     ZENITH_ASSIGN_OR_RETURN(Entry after, ApplyTreeOperations(context, operations));
     return TreeChange{reader_, std::move(before), std::make_shared<Entry>(std::move(after))};
@@ -198,20 +237,24 @@ class ChangeReviewer {
   const TreeReader& reader_;
   const Manifest head_;
   const std::vector<Operation>& operations_;
-  RevisionRecord base_;
+  const RevisionRecord base_;
 };
 
 }  // namespace
+
+Status ReviewBeforeUpload(const DraftStore& draft, const std::vector<Operation>& operations,
+                          ReviewOptions& options) {
+  ZENITH_ASSIGN_OR_RETURN(options.base_record, SelectBaseRecord(draft, options));
+  return ChangeReviewer(draft, operations, *options.base_record)
+      .ReviewWithoutContent(options.guard);
+}
 
 StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Operation> operations,
                                       std::span<const UploadObject> last_objects,
                                       const ReviewOptions& options, ChangeSummary* summary) {
   if (!options.message.empty()) operations.push_back(Operation::MakeSetMessage(options.message));
-  ChangeReviewer reviewer(draft, operations);
-  if (options.base_revision) {
-    const Status status = reviewer.SelectBaseRevision(*options.base_revision);
-    if (!status.ok()) return FailedPreconditionError("base revision: {}", status);
-  }
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord base, SelectBaseRecord(draft, options));
+  const ChangeReviewer reviewer(draft, operations, base);
   std::optional<bool> changes_tree;
   if (summary != nullptr || !options.guard.AllowsAllRules()) {
     if (const StatusOr<bool> review = reviewer.ReviewChange(options.guard, summary); review.ok()) {
@@ -222,8 +265,8 @@ StatusOr<CommitReply> ReviewAndCommit(const DraftStore& draft, std::vector<Opera
       return review.status();
     }
   }
-  ZENITH_ASSIGN_OR_RETURN(
-      CommitReply reply, draft.origin().Commit(operations, last_objects, reviewer.base_revision()));
+  ZENITH_ASSIGN_OR_RETURN(CommitReply reply,
+                          draft.origin().Commit(operations, last_objects, base.revision));
   if (reply.state == CommitReply::State::kDryRun) {
     // The origin lacks the content of a dry run.
     reply.tree_changed = changes_tree.value_or(reply.tree_changed);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/revision_index.h"
 #include "publish/review/draft_store.h"
 #include "publish/review/loss_guard.h"
 
@@ -14,10 +15,16 @@ namespace zenith {
 struct ReviewOptions {
   LossGuardOptions guard;
   // The revision, as a number or tag, since which other changes conflict. By default, the one that
-  // was current when the session began.
+  // was current when the command began.
   std::optional<std::string> base_revision;
-  std::string message;  // For the revision log; may be empty.
+  std::optional<RevisionRecord> base_record;  // Of that revision, once it is resolved.
+  std::string message;                        // For the revision log; may be empty.
 };
+
+// Resolves the base revision in `options`, and makes the checks of ReviewAndCommit and of the
+// origin that need no content. `operations` may lack their root catalogs.
+Status ReviewBeforeUpload(const DraftStore& draft, const std::vector<Operation>& operations,
+                          ReviewOptions& options);
 
 // Computes the tree that `operations` give, refuses it if DescribeLoss or FindBrokenLink does, and
 // commits with the errors of OriginClient::Commit. `draft` must hold the new catalogs. Fills

@@ -19,6 +19,8 @@ class FakeOrigin : public OriginClient {
   const std::string& publish_id() const override { return publish_id_; }
   PublicKey GetSigner() const override { return root_key_.public_key(); }
   const Manifest& base_manifest() const override { return manifest_; }
+  uint64_t GetStartRevision() const override { return manifest_.revision; }
+  uint64_t GetContentRevision() const override { return manifest_.revision; }
   StatusOr<Manifest> FetchCurrentManifest() override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
   StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
@@ -34,6 +36,7 @@ class FakeOrigin : public OriginClient {
   StatusOr<CommitReply> Commit(std::vector<Operation> operations,
                                std::span<const UploadObject> last_objects,
                                std::optional<uint64_t> base_revision) override;
+  StatusOr<bool> ConfirmBaseRevision() override { return true; }
   StatusOr<std::string> CollectGarbage(std::string_view /*parameters*/) override {
     return UnimplementedError("FakeOrigin collects no garbage");
   }
