@@ -169,12 +169,14 @@ def test_export_that_would_take_the_mounts_back_is_refused(cluster, store, tmp_p
     assert "2 would be pruned" in run_failing_export(cluster, *arguments, "--prune")
     publish_app(cluster, "three")
     cluster.run_publisher_command("gc", "--keep", "0s")
-    assert "2 has expired" in run_failing_export(cluster, *arguments)
+    tagged = tmp_path / "tagged"
+    run_export(cluster, "store", tagged, "app", "--tag=stable")
+    assert "2 has expired" in run_failing_export(cluster, *arguments, url=make_url(tagged))
     assert describe_tree(store) == before and read_in_job(cluster, store, "app/file") == "two"
     older = tmp_path / "older"
     run_export(cluster, "store", older, "app", "--tag=stable", url=make_url(store))
     assert read_in_job(cluster, older, ".zenith/revision") == "1\n"
-    run_export(cluster, "store", store, "app")
+    assert "the store also has revision" in run_export(cluster, *arguments)["errors"]
     assert read_in_job(cluster, store, "app/file") == "three"
 
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/user_namespace.h"
 #include "catalog/revision_index.h"
 #include "cli/client_options.h"
 #include "cli/config_file.h"
@@ -47,6 +48,19 @@ StatusOr<std::string> SelectDefaultCache(const std::optional<std::string>& store
   return PrepareDefaultCache(key);
 }
 
+// A running mount keeps its store if a symlink on the path `named_directory` has changed.
+StatusOr<std::string> ResolveStoreDirectory(const std::string& named_directory) {
+  if (const std::optional<Handover> handover = ReadHandover();
+      handover && handover->inputs.named_store_directory == named_directory) {
+    return handover->inputs.store_directory;
+  }
+  // The broker follows only the symlinks of root and of the mounting user.
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::weakly_canonical(named_directory, error);
+  if (error) return ErrnoError(error.value(), Quote(MakeStoreUrl(named_directory)));
+  return (path / "").parent_path();
+}
+
 }  // namespace
 
 void MountOptionParser::AddOptions(Command& command) {
@@ -87,11 +101,10 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
   ClientOptions& client = options_.client;
   LaunchOptions& launch = options_.launch;
   ZENITH_ASSIGN_OR_RETURN(std::optional<std::string> store, FindStoreDirectory(client.fetch));
+  const std::string named_store_directory = store.value_or("");
+  client.is_pilot = launch.serves_one_job || IsSingleUserNamespace();
   if (store) {
-    // The broker follows only the symlinks of root and of the mounting user.
-    std::error_code error;
-    store = (std::filesystem::weakly_canonical(*store, error) / "").parent_path();
-    if (error) return ErrnoError(error.value(), Quote(client.fetch.replica_urls.front()));
+    ZENITH_ASSIGN_OR_RETURN(store, ResolveStoreDirectory(*store));
     launch.store_directory = *store;
     client.fetch.replica_urls = {MakeStoreUrl(*store)};
   }
@@ -99,8 +112,8 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
     ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(store));
     client.caches_objects = !store;
     client.is_default_cache = true;
-    // The highest revision of a store never decreases, and thousands of nodes may start at once.
-    options_.has_revision_floor = !store || !client.tag.empty();
+    // The highest revision of a store never decreases, and thousands of jobs may start at once.
+    options_.has_revision_floor = !store || !client.tag.empty() || !client.is_pilot;
   }
   if (const auto name = options_.arguments.find("NAME"); name != options_.arguments.end()) {
     launch.kernel.source = name->second.front();  // `mount -a` compares it with fstab.
@@ -112,6 +125,8 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
   launch.settings = DescribeSettings(options_.arguments, client);
   launch.inputs = DescribeInputs(client);
   launch.inputs.config_text = GetConfigText().value_or("");
+  launch.inputs.named_store_directory = named_store_directory;
+  launch.inputs.store_directory = launch.store_directory;
   for (size_t index = 0; index < kMountFlags.size(); ++index) {
     if (flag_states_[index]) launch.kernel.flags |= kMountFlags[index].value;
   }

@@ -92,6 +92,26 @@ StatusOr<std::string> LoadTraces(ExportSource& source, const std::vector<TreePat
   return EncodeTraceIndex(index);
 }
 
+uint64_t GetHighestRevision(const ExportIndex& index) {
+  return index.revisions.empty() ? 0 : index.revisions.rbegin()->first;
+}
+
+// Returns the oldest revision above `number` that the source has, or none.
+StatusOr<std::optional<RevisionRecord>> FindNextRevision(const ExportSource& source,
+                                                         uint64_t number) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const RevisionIndex index,
+      RevisionIndex::Open(source.reader(), source.manifest().manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records, index.ListRevisions());
+  for (const RevisionRecord& record : records) {
+    if (record.revision <= number) continue;
+    const Status status = source.FindRevision(std::to_string(record.revision)).status();
+    if (status.ok()) return record;
+    if (!absl::IsNotFound(status)) return status;
+  }
+  return std::nullopt;
+}
+
 // Returns the revisions whose content this export needs, and drops the expired ones from `index`.
 StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source,
                                                       const RevisionRecord& requested,
@@ -106,6 +126,7 @@ StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source
     }
     ZENITH_ASSIGN_OR_RETURN(records.emplace_back(), record);
   }
+  const uint64_t shown_number = GetHighestRevision(index);
   for (const auto& [number, root] : std::map(index.revisions)) {
     const StatusOr<RevisionRecord> record = source.FindRevision(std::to_string(number));
     if (absl::IsNotFound(record.status())) {
@@ -120,11 +141,13 @@ StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source
         (number == index.revisions.rbegin()->first && number > requested.revision))
       records.push_back(*record);
   }
+  // Mounts never go back, so a later revision replaces an expired highest one.
+  if (GetHighestRevision(index) < shown_number &&
+      std::ranges::max(records, {}, &RevisionRecord::revision).revision < shown_number) {
+    ZENITH_ASSIGN_OR_RETURN(const auto next, FindNextRevision(source, shown_number));
+    if (next) records.push_back(*next);
+  }
   return records;
-}
-
-uint64_t GetHighestRevision(const ExportIndex& index) {
-  return index.revisions.empty() ? 0 : index.revisions.rbegin()->first;
 }
 
 }  // namespace

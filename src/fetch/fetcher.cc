@@ -198,6 +198,7 @@ void FetcherImpl::FetchManifest(const ManifestRequest& request, ManifestCallback
       .only_replica = request.replica,
       .allow_stale = request.allow_stale,
       .allow_backup_proxies = request.allow_backup_proxies,
+      .excluded_proxies = request.excluded_proxies,
       .max_age = request.max_age,
       .proxy_rotation = manifest_request_count_++,
       .server_wait = request.long_poll ? request.long_poll->wait : Duration(0)};
@@ -231,7 +232,8 @@ FetchedManifest FetcherImpl::ConvertManifestResult(const ManifestRequest& reques
       .text = std::string(result.body.view),
       .age = std::chrono::seconds(std::min(age_seconds.value_or(0), kMaxLifetimeSeconds)),
       .is_from_zenith_proxy = is_from_zenith_proxy,
-      .evidence = ParseManifestEvidence(headers)};
+      .evidence = ParseManifestEvidence(headers),
+      .proxy = result.route.proxy};
 }
 
 void FetcherImpl::Stop() {

@@ -52,6 +52,8 @@ struct ManifestRequest {
   bool allow_stale = false;                     // A cache may answer with an expired copy.
   // If the primary proxies fail, asks the backups even if `replica` is not the preferred one.
   bool allow_backup_proxies = false;
+  // Uses any other route, also a backup proxy. Must leave one. kDirect counts as a proxy.
+  std::vector<int> excluded_proxies;
 };
 
 // Not yet verified.
@@ -60,6 +62,7 @@ struct FetchedManifest {
   Duration age{0};  // The time that it spent in HTTP caches.
   bool is_from_zenith_proxy = false;
   ManifestEvidence evidence;
+  int proxy = kDirect;  // Through which it arrived.
 };
 
 struct FetchStatistics {

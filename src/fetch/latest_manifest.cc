@@ -6,7 +6,9 @@
 #include <map>
 #include <set>
 
+#include "base/logging.h"
 #include "base/mutex.h"
+#include "fetch/manifest_attempt.h"
 
 namespace zenith {
 namespace {
@@ -22,7 +24,7 @@ constexpr std::chrono::milliseconds kFirstRetryDelay{100};
 constexpr int kMaxRetryDoublings = 4;
 
 struct Reply {
-  ManifestRequest request;
+  ManifestAttempt attempt;
   StatusOr<FetchedManifest> manifest;
   int retry_count = 0;
 };
@@ -48,7 +50,7 @@ class ManifestSearch {
   StatusOr<VerifiedManifest> Run();
 
  private:
-  void SendRequest(const ManifestRequest& request, int retry_count);
+  void SendRequest(const ManifestAttempt& attempt, int retry_count);
   std::optional<Reply> WaitForReply(MonotonicTime deadline);
   void HandleReply(Reply reply);
   bool IsHealthyReplicaPending() const;
@@ -67,6 +69,7 @@ class ManifestSearch {
   std::set<int> verified_replicas_;
   std::set<int> current_replicas_;  // Omits those for which a cache has ignored the bypass.
   std::set<int> failed_replicas_;
+  std::map<int, Status> rejections_;  // By replica, if its last reply has failed verification.
   std::optional<VerifiedManifest> newest_;
   Status error_;
 };
@@ -79,7 +82,7 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
     ManifestRequest request{.replica = replicas_[index % replicas_.size()],
                             .bypass_cache = options_.bypass_cache};
     if (sources.proxy_count() > 1) request.max_age = kMaxAgeAmongProxies;
-    SendRequest(request, 0);
+    SendRequest(ManifestAttempt(request), 0);
   }
   while (pending_request_count_ > 0 || (!newest_ && !retries_.empty())) {
     const bool is_retry_next = !retries_.empty() && retries_.begin()->first < deadline_;
@@ -87,7 +90,7 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
       HandleReply(*std::move(reply));
     } else if (is_retry_next) {
       const Reply failed = std::move(retries_.extract(retries_.begin()).mapped());
-      SendRequest(failed.request, failed.retry_count + 1);
+      SendRequest(failed.attempt, failed.retry_count + 1);
     } else {
       break;
     }
@@ -100,6 +103,10 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
   if (newest_) {
     if (const Status status = CheckCompleteness(); !status.ok() && options_.on_incomplete)
       options_.on_incomplete(status);
+    if (!options_.on_incomplete && !rejections_.empty()) {
+      LogWarning("revision {} may not be the newest: {}", newest_->manifest.revision,
+                 rejections_.begin()->second);
+    }
     return *std::move(newest_);
   }
   if (!error_.ok()) return error_;
@@ -107,12 +114,12 @@ StatusOr<VerifiedManifest> ManifestSearch::Run() {
                                kManifestUrlPath, ToSeconds(options_.timeout));
 }
 
-void ManifestSearch::SendRequest(const ManifestRequest& request, int retry_count) {
+void ManifestSearch::SendRequest(const ManifestAttempt& attempt, int retry_count) {
   ++pending_request_count_;
-  fetcher_.FetchManifest(request,
-                         [queue = queue_, request, retry_count](StatusOr<FetchedManifest> result) {
+  fetcher_.FetchManifest(attempt.request(),
+                         [queue = queue_, attempt, retry_count](StatusOr<FetchedManifest> result) {
                            const MutexLock lock(queue->mutex);
-                           queue->replies.push_back({request, std::move(result), retry_count});
+                           queue->replies.push_back({attempt, std::move(result), retry_count});
                            queue->became_non_empty.notify_one();
                          });
 }
@@ -132,19 +139,23 @@ std::optional<Reply> ManifestSearch::WaitForReply(MonotonicTime deadline) {
 }
 
 void ManifestSearch::HandleReply(Reply reply) {
-  const int replica = reply.request.replica;
+  ManifestRequest& request = reply.attempt.request();
+  const int replica = request.replica;
   const MonotonicTime arrival_time = GetMonotonicTime();
   const Status status =
       reply.manifest.ok() ? VerifyReply(replica, reply.manifest->text) : reply.manifest.status();
-  if (status.ok() && !reply.request.bypass_cache && !reply.request.allow_stale &&
+  if (status.ok()) reply.attempt.RecordSuccess(fetcher_.sources(), reply.manifest->proxy);
+  if (status.ok() && !request.bypass_cache && !request.allow_stale &&
       reply.manifest->age >= std::chrono::seconds(newest_->manifest.lifetime_seconds)) {
     // A cache may keep a manifest for days if a static server sent no max-age (RFC 9111, 4.2.2).
     deadline_ = std::min(deadline_, arrival_time + kWaitForHealthyReplica);
-    return SendRequest({.replica = replica, .bypass_cache = true}, reply.retry_count);
+    return SendRequest(ManifestAttempt({.replica = replica, .bypass_cache = true}),
+                       reply.retry_count);
   }
   if (status.ok()) {
     verified_replicas_.insert(replica);
     failed_replicas_.erase(replica);
+    rejections_.erase(replica);
     if (options_.on_timestamp) options_.on_timestamp(reply.manifest->evidence.timestamp);
     if (!options_.bypass_cache || reply.manifest->age <= kMaxAgeAfterBypass) {
       current_replicas_.insert(replica);
@@ -156,13 +167,16 @@ void ManifestSearch::HandleReply(Reply reply) {
   }
   // A refusal to trust explains more than the outage of another replica.
   if (!absl::IsUnauthenticated(error_)) error_ = status;
-  if (reply.manifest.ok() && reply.retry_count < std::max(1, fetcher_.sources().proxy_count())) {
-    return SendRequest({.replica = replica, .bypass_cache = true}, reply.retry_count + 1);
+  if (reply.manifest.ok()) {
+    rejections_[replica] = status;
+    if (reply.attempt.RecordRejection(fetcher_.sources(), reply.manifest->proxy, status))
+      return SendRequest(reply.attempt, reply.retry_count);
   }
   if (!verified_replicas_.contains(replica)) failed_replicas_.insert(replica);
   if (!IsTransient(status) || options_.previous != nullptr) return;
   // With no revision at all, a proxy's expired copy is better than none.
-  reply.request.allow_stale = true;
+  request.allow_stale = true;
+  request.excluded_proxies.clear();
   const auto delay = kFirstRetryDelay * (1 << std::min(reply.retry_count, kMaxRetryDoublings));
   retries_.emplace(GetMonotonicTime() + delay, std::move(reply));
 }
@@ -178,6 +192,8 @@ bool ManifestSearch::IsHealthyReplicaPending() const {
 Status ManifestSearch::CheckCompleteness() const {
   for (const int replica : replicas_) {
     if (initial_statuses_[replica].is_removed || current_replicas_.contains(replica)) continue;
+    if (const auto rejection = rejections_.find(replica); rejection != rejections_.end())
+      return UnavailableError("{}", rejection->second);
     return UnavailableError("no current manifest arrived from {}",
                             fetcher_.sources().replica_url(replica));
   }
@@ -197,6 +213,13 @@ Status ManifestSearch::VerifyReply(int replica, const std::string& text) {
   const VerifiedManifest* current = newest_ ? &*newest_ : options_.previous;
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer,
                           CheckReplicaManifest(fetcher_, replica, text, trusted_root_, current));
+  if (newer && newest_ && CompareManifests(*newer, *newest_) == ManifestOrder::kVoidsCurrent) {
+    for (const int other : std::exchange(current_replicas_, {})) {
+      rejections_[other] =
+          UnauthenticatedError("{}: the signing key of revision {} is revoked",
+                               sources.replica_url(other), newest_->manifest.revision);
+    }
+  }
   if (newer) {
     newest_ = std::move(newer);
   } else if (!newest_) {
@@ -223,10 +246,16 @@ StatusOr<std::optional<VerifiedManifest>> CheckReplicaManifest(Fetcher& fetcher,
   }
   StatusOr<VerifiedManifest> candidate = VerifyNextManifest(
       text, trusted_root, current, [&](const ObjectRef& list) { return fetcher.GetObject(list); });
-  if (absl::IsFailedPrecondition(candidate.status())) {
+  if (current != nullptr && absl::IsFailedPrecondition(candidate.status())) {
     // Its key list is outdated, so its revision number is not to be believed either.
     sources.ReportReplicaRevision(replica, 0);
-    return std::nullopt;
+    // Only a lower revision can be that of a replica that lags.
+    if (DecodeManifest(text).value_or(Manifest()).revision < current->manifest.revision)
+      return std::nullopt;
+    candidate = UnauthenticatedError(
+        "{}, which does not permit its signing key; if the origin has lost that key change, repeat "
+        "it",
+        candidate.status());
   }
   const ManifestOrder order = candidate.ok() && current != nullptr
                                   ? CompareManifests(*candidate, *current)
@@ -236,10 +265,8 @@ StatusOr<std::optional<VerifiedManifest>> CheckReplicaManifest(Fetcher& fetcher,
                                      current->manifest.revision);
   }
   if (!candidate.ok()) {
-    const Status error = AddContext(candidate.status(),
-                                    sources.replica_url(replica) + std::string(kManifestUrlPath));
-    sources.ReportReplicaFailure(replica, error, GetMonotonicTime());
-    return error;
+    return AddContext(candidate.status(),
+                      sources.replica_url(replica) + std::string(kManifestUrlPath));
   }
   if (order == ManifestOrder::kVoidsCurrent) {
     for (int other = 0; other < sources.replica_count(); ++other) {

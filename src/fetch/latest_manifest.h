@@ -30,9 +30,9 @@ struct LatestManifestOptions {
 StatusOr<VerifiedManifest> FetchLatestManifest(Fetcher& fetcher, const PublicKey& trusted_root,
                                                const LatestManifestOptions& options = {});
 
-// Verifies the manifest `text` that `replica` sent, and tells the source selector the outcome.
+// Verifies the manifest `text` that `replica` sent, and tells the source selector its revision.
 // Returns it if it replaces `current`, which may be null, and std::nullopt if it is no newer.
-// Blocks while it fetches a new key list.
+// Pass an error to ManifestAttempt. Blocks while it fetches a new key list.
 StatusOr<std::optional<VerifiedManifest>> CheckReplicaManifest(Fetcher& fetcher, int replica,
                                                                std::string_view text,
                                                                const PublicKey& trusted_root,

@@ -15,7 +15,10 @@ int GetCount(const std::map<Key, int>& counts, const Key& key) {
 }  // namespace
 
 std::vector<int> RoutePlanner::RankProxies() const {
-  std::vector<int> proxies = selector_.RankProxies(request_.key, allows_backups_);
+  const std::vector<int>& excluded = request_.excluded_proxies;
+  std::vector<int> proxies =
+      selector_.RankProxies(request_.key, allows_backups_ || !excluded.empty());
+  for (const int proxy : excluded) std::erase(proxies, proxy);
   // A mere delay of an auxiliary request does not justify bypassing the proxies.
   if (request_.IsAuxiliary() && proxies.front() != kDirect) std::erase(proxies, kDirect);
   const bool is_hot = selector_.IsHotObject(request_.key);

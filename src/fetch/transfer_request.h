@@ -48,6 +48,7 @@ struct TransferRequest {
   // For kManifest.
   bool allow_stale = false;
   bool allow_backup_proxies = false;
+  std::vector<int> excluded_proxies;
   std::optional<std::chrono::seconds> max_age;
   size_t proxy_rotation = 0;  // Starts with this healthy proxy, modulo their number.
   Duration server_wait{0};    // How long the server may hold the request.

@@ -101,6 +101,10 @@ class ClientImpl final : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) override {
     return finder_.FindTag(name, user_id);
   }
+  std::string DescribeFirstTagUncertainty() const override {
+    if (options_.tag.empty() || options_.tag == kExportTag) return "";
+    return finder_.DescribeFirstTagUncertainty(tag_follower_.GetRevision());
+  }
   bool IsOnline() const override { return tracker_.IsOnline(); }
   std::vector<Revision> ListLoggedRevisions() override {
     return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());

@@ -68,14 +68,16 @@ class Client {
     return FindRevision(number);
   }
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) = 0;
+  // Returns the warning of FindTag for the first revision of a client that follows a tag, or "".
+  virtual std::string DescribeFirstTagUncertainty() const { return ""; }
 
   // True if a replica has answered within the manifest lifetime.
   virtual bool IsOnline() const { return true; }
   // The revisions that this or an earlier client of the cache directory has used. Never blocks.
   virtual std::vector<Revision> ListLoggedRevisions() { return {}; }
 
-  // Returns the highest revision number that a client with this cache directory and tag has
-  // recorded. Blocks.
+  // Returns the highest revision number that a client of this mount has recorded with this tag.
+  // Blocks.
   virtual StatusOr<uint64_t> LoadRecordedNumber() { return 0; }
 
   // Call regularly. Makes what is cached under `used_roots` reachable from `target_root` too, in

@@ -25,6 +25,9 @@ struct ClientOptions {
   PublicKey trusted_root;
   std::string cache_directory;    // Created if missing.
   bool is_default_cache = false;  // Then only the last name of its path is the same for each job.
+  // Selects the records of revisions; see ComputeMountId. May be empty for a cache's only client.
+  std::string mount_id;
+  bool is_pilot = false;  // The mount belongs to the namespace of a job.
   uint64_t cache_bytes = 20 * kGiB;
   bool caches_objects = true;  // Otherwise the directory holds only the records of revisions.
   bool allows_direct_cache_writes = true;  // See CacheWriter.
@@ -38,6 +41,7 @@ struct ClientOptions {
   bool start_from_record = false;
   // The first revision stays in use, so ask the replicas for it past the proxies' copies.
   bool needs_current_revision = false;
+  bool switches_automatically = true;
   // For a restart, the revision that the live tree shows.
   uint64_t live_revision_number = 0;
   ObjectRef live_root;

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "worker/daemon/control_message.h"
+#include "worker/daemon/job_revision.h"
 #include "worker/daemon/shared_state.h"
 #include "worker/fuse/thread_inspection.h"
 #include "worker/privilege/broker_client.h"
@@ -209,33 +210,22 @@ nlohmann::json ControlServer::GetStatus(const Node& node, const fuse_in_header& 
 
 StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& command, const Node& node,
                                                     uint32_t user_id) {
-  Revision revision = node.revision;
-  std::string warning;
-  bool has_number = false;
-  const std::string tag = GetStringField(command, "tag");
+  JobRequest request = {.tag = GetStringField(command, "tag"),
+                        .is_running_job = command.contains("running_job"),
+                        .owns_mount = command.contains("owns_mount"),
+                        .user_id = user_id};
   if (const auto number = command.find("revision");
       number != command.end() && number->is_number_unsigned()) {
-    has_number = true;
-    if (*number != revision.number) {
-      ZENITH_ASSIGN_OR_RETURN(
-          revision, context_.client().FindRevisionForJob(number->get<uint64_t>(), user_id));
-    }
-  } else if (!tag.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(const ResolvedTag resolved, context_.client().FindTag(tag, user_id));
-    revision = resolved.revision;
-    warning = resolved.warning;
-  } else {
-    revision = policy_.GetJobRevision();
-    const Status tag_status = policy_.CheckTag();
-    // `zenith tag --move-back` withdraws a release, and a job may not get less than the live tree.
-    if (absl::IsOutOfRange(tag_status) && !command.contains("running_job")) return tag_status;
-    warning = GetMessage(tag_status);
+    request.number = number->get<uint64_t>();
   }
-  // The further steps of a running job name its revision.
-  const Status revocation = context_.client().CheckRevocations();
-  if (!revocation.ok() && !(has_number && IsTreeGenuine(revision.number, user_id)))
-    return revocation;
-  return nlohmann::json{{"revision", revision.number}, {"warning", warning}};
+  const MountedRevisions mount = {
+      .live_number = context_.table().GetLiveRevision().number,
+      .for_new_jobs = policy_.GetJobRevision(),
+      .of_caller = node.revision,
+      .is_tree_genuine = [&](uint64_t number) { return IsTreeGenuine(number, user_id); }};
+  ZENITH_ASSIGN_OR_RETURN(const ResolvedTag selected,
+                          SelectJobRevision(context_.client(), mount, request));
+  return nlohmann::json{{"revision", selected.revision.number}, {"warning", selected.warning}};
 }
 
 bool ControlServer::IsTreeGenuine(uint64_t number, uint32_t user_id) const {

@@ -42,6 +42,10 @@ std::optional<Handover> ReadHandover() {
     handover.inputs = {get_path(kFieldCount + 3), get_path(kFieldCount + 4),
                        get_path(kFieldCount + 5), config_text};
   }
+  if (fields.size() > kFieldCount + 7) {
+    handover.inputs.named_store_directory = get_path(kFieldCount + 6);
+    handover.inputs.store_directory = get_path(kFieldCount + 7);
+  }
   return handover;
 }
 
@@ -81,6 +85,8 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover,
   const MountInputs& inputs = handover.inputs;
   variable += fmt::format(" {:d} {} {} {}", handover.keeps_inputs, inputs.trusted_root,
                           PercentEncode(inputs.cache_directory), inputs.source_digest);
+  variable += fmt::format(" {} {}", PercentEncode(inputs.named_store_directory),
+                          PercentEncode(inputs.store_directory));
   std::string config_variable = fmt::format("{}={}", kConfigVariableName, inputs.config_text);
   std::vector<char*> environment = {variable.data(), config_variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);

@@ -18,6 +18,10 @@ struct MountInputs {
   std::string cache_directory;
   std::string source_digest;  // One hash each of the URLs, the routes to them and the tag.
   std::string config_text;
+  // The store's directory as the URL names it, and without symlinks. Empty for other sources, and
+  // after version 0.5.0 and older.
+  std::string named_store_directory;
+  std::string store_directory;
 };
 
 // What the executed program needs besides its command line. It travels in the environment.

@@ -17,11 +17,13 @@
 #include "http/server.h"
 #include "worker/content/memory_budget.h"
 #include "worker/daemon/broker.h"
+#include "worker/daemon/job_revision.h"
 #include "worker/daemon/reattachment.h"
 #include "worker/daemon/reload_check.h"
 #include "worker/fuse/memory_reclaim.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
+#include "worker/revision/record_directory.h"
 #include "worker/revision/revision_floor.h"
 
 namespace zenith {
@@ -109,7 +111,20 @@ Status DelegatePrivileges(const Identity& identity, MountOptions& options) {
       {.identity = identity, .may_bind_privileged_ports = UsesPrivilegedPort(options)});
 }
 
+// The live tree of an external mount is the pinned tree of one job.
+Status StartExternalJob(Client& client, const Revision& revision, const DaemonProcess& process) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const ResolvedTag selected,
+      SelectJobRevision(client, {.live_number = revision.number, .for_new_jobs = revision},
+                        {.owns_mount = true}));
+  process.RecordStartError(selected.warning.empty() ? OkStatus()
+                                                    : UnavailableError("{}", selected.warning));
+  return OkStatus();
+}
+
 Status RunDaemon(MountOptions options, const Identity& identity, const DaemonProcess& process) {
+  options.client.mount_id =
+      ComputeMountId(options.client, process.mount_point(), options.launch.store_directory);
   // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
   // held. See journal/speculation.md.
   LimitMemoryReservations(/*max_arena_count=*/6);
@@ -154,13 +169,18 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   options.client.fetch.max_poll_time = 4 * options.server.max_poll_time;
   options.client.start_from_record = is_restart;
   options.client.waits_for_cache_lock = is_restart || !options.launch.serves_one_job;
-  options.client.needs_current_revision = !is_restart && !options.server.switch_automatically;
+  options.client.needs_current_revision =
+      !is_restart && (options.launch.serves_one_job || !options.server.switch_automatically);
+  options.client.switches_automatically = options.server.switch_automatically;
   options.client.live_revision_number = process.state().nodes.GetLiveRevision().number;
   options.client.live_root = process.state().nodes.GetLiveRevision().root;
   options.client.signers = &process.state().signers;
   options.client.shared_record = &process.state().trust_record;
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                           Client::Open(std::move(options.client)));
+  const Revision first_revision = GetTargetRevision(*client);
+  if (options.server.is_external_mount && !is_restart)
+    ZENITH_RETURN_IF_ERROR(StartExternalJob(*client, first_revision, process));
   HealthEndpoint health;
   const StatusOr<std::unique_ptr<HttpServer>> metrics_server =
       StartMetricsServer(options.metrics_address, health);
@@ -176,8 +196,8 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   options.server.on_unmount = [] { DaemonProcess::ReportUnmount(getpid()); };
   options.server.hooks = MakeControlHooks(
       process, options, metrics_server.ok() && *metrics_server ? (*metrics_server)->url() : "");
-  MountServer server(client.get(), GetTargetRevision(*client), process.device_descriptor(),
-                     &process.state(), std::move(options.server));
+  MountServer server(client.get(), first_revision, process.device_descriptor(), &process.state(),
+                     std::move(options.server));
   health.SetCheck([&] { return server.CheckHealth(); });
   const ReattachmentServer reattachment_server(std::move(reattachment_socket),
                                                process.device_descriptor(),

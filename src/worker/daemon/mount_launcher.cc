@@ -9,6 +9,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 
 #include "base/confined_file_system.h"
@@ -27,8 +28,19 @@ namespace {
 
 constexpr uint64_t kMaxLogBytes = 16 * kMiB;
 constexpr mode_t kLogPermissions = 0640;
-// What the background process sends to its parent in place of an error message.
+// What the background process sends to its parent in place of an error message. A warning may
+// follow.
 constexpr std::string_view kReadyMessage = "\n";
+
+// A daemon that has started may have left a warning for the job of an external mount.
+std::string GetStartWarning(const SharedState& state) {
+  return {state.start_error.data(), strnlen(state.start_error.data(), state.start_error.size())};
+}
+
+void PrintWarning(int descriptor, std::string_view warning) {
+  const std::string line = fmt::format("zenith mount: warning: {}\n", warning);
+  if (!warning.empty()) std::ignore = write(descriptor, line.data(), line.size());
+}
 
 Status SuperviseMount(const LaunchOptions& options, const Handover& handover, SharedState& state,
                       const DaemonMain& daemon_main, std::function<void()> on_ready) {
@@ -120,7 +132,9 @@ Status WaitForBackgroundMount(int pipe_descriptor, pid_t supervisor_pid) {
   const ssize_t size = TEMP_FAILURE_RETRY(read(pipe_descriptor, buffer.data(), buffer.size()));
   if (size <= 0) return AbortedError("the mount's processes ended before the mount was usable");
   const std::string_view message(buffer.data(), size);
-  return message == kReadyMessage ? OkStatus() : UnavailableError("{}", message);
+  if (!message.starts_with(kReadyMessage)) return UnavailableError("{}", message);
+  PrintWarning(STDERR_FILENO, message.substr(kReadyMessage.size()));
+  return OkStatus();
 }
 
 Status UnmountOnError(Status status, const Handover& handover) {
@@ -148,8 +162,9 @@ Status SuperviseInBackground(const LaunchOptions& options, const Handover& hando
     const FileDescriptor descriptor = std::exchange(writer, {});
     return write(descriptor.get(), message.data(), std::min<size_t>(message.size(), PIPE_BUF)) > 0;
   };
-  Status status =
-      SuperviseMount(options, handover, state, daemon_main, [&] { send_message(kReadyMessage); });
+  Status status = SuperviseMount(options, handover, state, daemon_main, [&] {
+    send_message(std::string(kReadyMessage) + GetStartWarning(state));
+  });
   if (!writer.is_valid()) return status;
   status.Update(CancelledError("terminated before the mount was usable"));
   const bool is_parent_alive = send_message(GetMessage(status));
@@ -180,7 +195,13 @@ Status ServeExternalMount(const LaunchOptions& options, Handover handover, int d
     return SuperviseInBackground(options, handover, state, daemon_main, std::move(log_file));
   const FileDescriptor standard_error(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
   dup2(log_file.get(), STDERR_FILENO);
-  Status status = SuperviseMount(options, handover, state, daemon_main, [] {});
+  bool is_ready = false;
+  Status status = SuperviseMount(options, handover, state, daemon_main, [&] {
+    is_ready = true;
+    PrintWarning(standard_error.get(), GetStartWarning(state));
+  });
+  // A short job can end before the supervisor has learned of the start.
+  if (status.ok() && !is_ready) PrintWarning(standard_error.get(), GetStartWarning(state));
   dup2(standard_error.get(), STDERR_FILENO);
   return status;
 }

@@ -26,12 +26,17 @@ Status MakeFixedOptionError(std::string_view description) {
                                  description);
 }
 
-StatusOr<std::optional<VerifiedManifest>> LoadRecord(const ClientOptions& options,
+StatusOr<std::optional<VerifiedManifest>> LoadRecord(ClientOptions options,
                                                      const MountInputs& current) {
   const auto file_system = MakeCacheFileSystem(options.cache_directory);
-  const PublicKey root = PublicKey::FromHex(current.trusted_root).value_or(options.trusted_root);
-  const std::string directory = SelectRecordDirectory(*file_system, options.cache_directory, root);
-  return TrustStore(*file_system, directory + "/trust", root).Load();
+  options.trusted_root = PublicKey::FromHex(current.trusted_root).value_or(options.trusted_root);
+  const RecordDirectories directories = SelectRecordDirectories(*file_system, options);
+  const auto load_record = [&](const std::string& directory) {
+    return TrustStore(*file_system, directory + "/trust", options.trusted_root).Load();
+  };
+  // Up to version 0.5.0, all mounts of a repository had one record.
+  auto record = load_record(directories.mount);
+  return record.ok() && !*record ? load_record(directories.repository) : record;
 }
 
 // Another root key is accepted if it vouches for the recorded manifest, as after a rotation. If the
@@ -84,6 +89,18 @@ bool HasSourceChanged(const ClientOptions& options, const MountInputs& current,
   return old_parts.size() > kTagIndex && old_parts[index] != SplitText(new_digest, ',')[index];
 }
 
+// Another store may lack the revisions and paths of running jobs. A moved or copied one has them.
+Status CheckStore(const ClientOptions& options, const std::string& store_directory,
+                  const MountInputs& current) {
+  if (store_directory.empty() || !HasSourceChanged(options, current, kUrlIndex)) return OkStatus();
+  if (current.store_directory.empty()) return MakeFixedOptionError("the store");
+  ZENITH_ASSIGN_OR_RETURN(const ExportIndex index, LoadExportIndex(store_directory));
+  const StatusOr<ExportIndex> old_index = LoadExportIndex(current.store_directory);
+  return !old_index.ok() || old_index->store_id == index.store_id
+             ? OkStatus()
+             : MakeFixedOptionError("the store");
+}
+
 Status CheckSources(const ClientOptions& options, const MountInputs& current,
                     const Identity& identity, const SharedState& state, bool can_serve_offline) {
   const uint64_t live_number = state.nodes.GetLiveRevision().number;
@@ -95,10 +112,9 @@ Status CheckSources(const ClientOptions& options, const MountInputs& current,
       !HasSourceChanged(options, current, kRouteIndex))
     return OkStatus();
   const auto file_system = MakeCacheFileSystem(options.cache_directory);
-  PublishedReplicaStore published(
-      *file_system,
-      SelectRecordDirectory(*file_system, options.cache_directory, options.trusted_root) + "/trust",
-      options.trusted_root);
+  PublishedReplicaStore published(*file_system,
+                                  SelectRecordDirectories(*file_system, options).mount + "/trust",
+                                  options.trusted_root);
   // The answer of a published replica would not show that a new URL works.
   const bool uses_published_replicas = options.follows_published_replicas && !has_new_urls;
   if (uses_published_replicas) published.Load();
@@ -138,8 +154,8 @@ MountInputs DescribeInputs(const ClientOptions& options) {
                                        ComputeHash(options.tag))};
 }
 
-Status CheckReload(const ClientOptions& client, const MountServerOptions& server,
-                   const Identity& identity, const Handover& handover, const SharedState& state) {
+Status CheckReload(ClientOptions client, const MountServerOptions& server, const Identity& identity,
+                   const Handover& handover, const SharedState& state) {
   // The trees of running jobs share their symlinks with the live tree.
   if (server.variants.ComputeDigest() != state.variant_digest)
     return MakeFixedOptionError("--variant");
@@ -147,8 +163,11 @@ Status CheckReload(const ClientOptions& client, const MountServerOptions& server
   if (server.omits_live_tree != state.omits_live_tree)
     return MakeFixedOptionError("--no-live-tree");
   const MountInputs& current = handover.inputs;
+  ZENITH_ASSIGN_OR_RETURN(const auto store, FindStoreDirectory(client.fetch));
+  client.mount_id = ComputeMountId(client, handover.mount_point, store.value_or(""));
   ZENITH_RETURN_IF_ERROR(CheckRepository(client, current));
   if (!handover.is_trial) return OkStatus();
+  ZENITH_RETURN_IF_ERROR(CheckStore(client, store.value_or(""), current));
   ZENITH_RETURN_IF_ERROR(CheckCacheDiskResponds(client.cache_directory));
   const bool can_serve_offline =
       LoadRecord(client, current).value_or(std::nullopt).has_value() &&

@@ -12,9 +12,9 @@ MountInputs DescribeInputs(const ClientOptions& options);
 
 // Fails if `client` or `server` would change the repository, the cache, --no-live-tree or the
 // variant symlinks of the mount that `handover` and `state` describe. In a trial, it also fails if
-// the cache disk hangs, or changed sources or a changed tag do not work; it may then drop the
-// privileges of the process to `identity`.
-Status CheckReload(const ClientOptions& client, const MountServerOptions& server,
-                   const Identity& identity, const Handover& handover, const SharedState& state);
+// the store changes, the cache disk hangs, or changed sources or a changed tag do not work; it may
+// then drop the privileges of the process to `identity`.
+Status CheckReload(ClientOptions client, const MountServerOptions& server, const Identity& identity,
+                   const Handover& handover, const SharedState& state);
 
 }  // namespace zenith

@@ -50,6 +50,8 @@ Status SwitchPolicy::SwitchOnCommand(Cancellation& cancellation) {
   TagFollower* follower = context_.client().GetTagFollower();
   const std::optional<TagFollower::Step> step =
       follower != nullptr ? follower->Update(/*may_advance=*/false) : std::nullopt;
+  // An earlier command may have recorded a revision, but failed to switch, before its withdrawal.
+  if (Status status = CheckTag(); !is_automatic_ && absl::IsOutOfRange(status)) return status;
   const Status cancelled = CancelledError("the command has ended");
   const auto record_tag = [&] {
     if (cancellation.IsCancelled()) return cancelled;

@@ -74,8 +74,9 @@ void KeepMountCapabilityAcrossExec() {
 
 // Returns the errno of exec if only that fails.
 StatusOr<int> ExecuteJob(const Job& job, const std::string& mount_point) {
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
-                          SelectRevision(mount_point, {.number = job.revision}));
+  ZENITH_ASSIGN_OR_RETURN(
+      const uint64_t revision,
+      SelectRevision(mount_point, {.number = job.revision, .owns_mount = true}));
   if (unshare(CLONE_NEWNS) != 0) return ErrnoError(errno, "create a mount namespace");
   if (const std::optional<std::string> error = MountRevisions({{mount_point, revision}}))
     return FailedPreconditionError("{}", *error);

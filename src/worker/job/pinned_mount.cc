@@ -125,11 +125,12 @@ StatusOr<uint64_t> SelectRevision(const std::string& mount_point,
   if (selector.number) request["revision"] = *selector.number;
   if (!selector.tag.empty()) request["tag"] = selector.tag;
   if (selector.is_running_job) request["running_job"] = true;
+  if (selector.owns_mount) request["owns_mount"] = true;
   if (const std::string id = FindSchedulerJobId(); !id.empty())
     request["job_id"] = id.substr(0, 64);
   ZENITH_ASSIGN_OR_RETURN(const nlohmann::json reply, SendControlRequest(mount_point, request));
   if (const std::string warning = reply.value("warning", ""); !warning.empty())
-    fmt::print(stderr, "zenith run: warning: {}\n", warning);
+    fmt::print(stderr, "zenith {}: warning: {}\n", selector.owns_mount ? "exec" : "run", warning);
   const uint64_t revision = reply.value("revision", uint64_t{0});
   if (selector.number || !selector.tag.empty()) return revision;
   return SelectCompatibleRevision(mount_point, revision);

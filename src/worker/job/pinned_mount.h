@@ -17,6 +17,7 @@ struct RevisionSelector {
   std::string tag;
   // The job has its revision already, so a tag that has withdrawn the mount's does not concern it.
   bool is_running_job = false;
+  bool owns_mount = false;  // The mount was started for this job.
 };
 
 // Returns the number of the selected revision, whether or not the caller is pinned. Prints any

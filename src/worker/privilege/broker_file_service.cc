@@ -105,7 +105,7 @@ FileSystem* BrokerFileService::SelectFileSystem(const BrokerRequest& request) co
   constexpr std::string_view kDataPrefix = "data-";
   const std::string name = *relative_path.begin();
   const bool is_allowed =
-      name == "tags" || name == "trust" || name == "repositories" ||
+      name == "tags" || name == "trust" || name == "repositories" || name == "mounts" ||
       (name == "." && IsReadOnly(request)) ||
       (name.starts_with(kDataPrefix) && ParseUint64(name.substr(kDataPrefix.size())));
   return is_allowed ? cache_file_system_.get() : nullptr;

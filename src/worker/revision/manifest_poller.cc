@@ -169,10 +169,18 @@ void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outc
   request.max_age = std::chrono::ceil<seconds>(GetLifetime() / 2);
   // The replicas that the primary proxies reach may all have lost the origin.
   request.allow_backup_proxies = fetcher_.sources().HasBackupProxies() && IsTimestampOverdue();
-  fetcher_.FetchManifest(request, [=, this](StatusOr<FetchedManifest> fetched) {
-    if (!fetched.ok()) return on_done({});
+  SendAttempt(ManifestAttempt(std::move(request)), /*was_rejected=*/false, std::move(on_done));
+}
+
+void ManifestPoller::SendAttempt(const ManifestAttempt& attempt, bool was_rejected,
+                                 std::function<void(const Outcome&)> on_done) {
+  fetcher_.FetchManifest(attempt.request(), [=, this](StatusOr<FetchedManifest> fetched) {
+    if (!fetched.ok()) return on_done({.was_rejected = was_rejected});
     pool_.Submit([=, this, manifest = *std::move(fetched)] {
-      const Status status = tracker_.OfferManifest(request.replica, manifest);
+      const ManifestRequest& request = attempt.request();
+      bool is_verified = false;
+      const Status status = tracker_.OfferManifest(request.replica, manifest, is_verified);
+      if (is_verified) attempt.RecordSuccess(fetcher_.sources(), manifest.proxy);
       if (status.ok()) {
         contact_time_.Set(static_cast<double>(GetUnixSeconds()));
         if (manifest.evidence.timestamp.empty() && !manifest.is_from_zenith_proxy) {
@@ -181,6 +189,10 @@ void ManifestPoller::Poll(ManifestRequest request, std::function<void(const Outc
       } else if (!absl::IsCancelled(status)) {
         rejections_.Increment();
         errors_.AddWarning(std::string(GetMessage(status)));
+        if (ManifestAttempt next = attempt;
+            !is_verified && next.RecordRejection(fetcher_.sources(), manifest.proxy, status)) {
+          return SendAttempt(next, /*was_rejected=*/true, on_done);
+        }
       }
       on_done({.is_trusted = status.ok(),
                .was_rejected = !status.ok(),

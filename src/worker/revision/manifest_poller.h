@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
+#include "fetch/manifest_attempt.h"
 #include "worker/revision/revision_tracker.h"
 
 namespace zenith {
@@ -51,6 +52,8 @@ class ManifestPoller {
   bool IsBypassDue(int replica);
   void ScheduleWatch(Duration delay, bool bypass_cache);
   void Poll(ManifestRequest request, std::function<void(const Outcome&)> on_done);
+  void SendAttempt(const ManifestAttempt& attempt, bool was_rejected,
+                   std::function<void(const Outcome&)> on_done);
   // For a static web server, whose manifest responses carry no timestamp.
   void FetchTimestampIfDue(int replica, bool bypass_cache);
   Duration GetLifetime() const;

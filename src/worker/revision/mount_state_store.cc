@@ -1,13 +1,25 @@
 #include "worker/revision/mount_state_store.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "worker/privilege/broker_client.h"
-#include "worker/revision/record_directory.h"
 #include "worker/revision/revision_floor.h"
 #include "worker/revision/shared_trust_record.h"
 
 namespace zenith {
+namespace {
+
+std::string GetTagDirectory(const std::string& directory, std::string_view name) {
+  return fmt::format("{}/tags/{}", directory, ComputeHash(name));
+}
+
+// A tag name has no slash, so this differs from every name of OpenTagRecord.
+std::string GetFollowedName(const Manifest& manifest, const std::string& tag) {
+  return manifest.repository_name + "/" + tag;
+}
+
+}  // namespace
 
 MountStateStore::MountStateStore(const ClientOptions& options, std::function<void()> sync_objects,
                                  ErrorLog& errors)
@@ -15,24 +27,35 @@ MountStateStore::MountStateStore(const ClientOptions& options, std::function<voi
       sync_objects_(std::move(sync_objects)),
       errors_(errors),
       file_system_(MakeCacheFileSystem(options.cache_directory)),
-      directory_(
-          SelectRecordDirectory(*file_system_, options.cache_directory, options.trusted_root)) {}
+      directories_(SelectRecordDirectories(*file_system_, options)) {}
 
 TrustStore MountStateStore::OpenTrustStore(std::string directory) const {
   return {*file_system_, std::move(directory), options_.trusted_root};
 }
 
-std::string MountStateStore::GetTagDirectory(std::string_view name) const {
-  return fmt::format("{}/tags/{}", directory_, ComputeHash(name));
-}
-
-// A tag name has no slash, so this differs from every directory of OpenTagRecord.
 std::string MountStateStore::GetFollowedDirectory(const Manifest& manifest) const {
-  return GetTagDirectory(manifest.repository_name + "/" + options_.tag);
+  return GetTagDirectory(directories_.mount, GetFollowedName(manifest, options_.tag));
 }
 
 TrustStore MountStateStore::OpenTagRecord(std::string_view name) const {
-  return OpenTrustStore(GetTagDirectory(name));
+  return OpenTrustStore(GetTagDirectory(directories_.mount, name));
+}
+
+std::optional<VerifiedManifest> MountStateStore::LoadTagRecord(
+    std::span<const std::string_view> names, const VerifiedManifest& adopted) const {
+  std::optional<VerifiedManifest> record;
+  for (const std::string& directory : {directories_.mount, directories_.repository}) {
+    for (const std::string_view name : names) {
+      auto candidate =
+          OpenTrustStore(GetTagDirectory(directory, name)).Load().value_or(std::nullopt);
+      if (candidate && CompareManifests(adopted, *candidate) != ManifestOrder::kVoidsCurrent &&
+          (!record || candidate->manifest.revision > record->manifest.revision)) {
+        record = std::move(candidate);
+      }
+    }
+    if (record) break;
+  }
+  return record;
 }
 
 Status MountStateStore::SaveRecord(RecordWriter& writer, const RecordWriter::Write& write_cache,
@@ -58,20 +81,87 @@ RecordWriter::Write MountStateStore::MakeManifestWrite(const VerifiedManifest& m
     // After a power loss, the record must still lead to what was cached.
     if (has_cached_objects && options_.tag.empty()) sync_objects_();
     ZENITH_RETURN_IF_ERROR(OpenTrustStore(GetTrustDirectory()).Save(manifest));
-    if (has_cached_objects || directory_ == options_.cache_directory) return OkStatus();
-    ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(GetParentPath(directory_)));
-    return file_system_->SyncDirectory(options_.cache_directory);
+    if (is_directory_durable_) return OkStatus();
+    for (std::string path = directories_.mount; path.size() > options_.cache_directory.size();) {
+      path.resize(path.rfind('/'));
+      ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(path));
+    }
+    is_directory_durable_ = true;
+    return OkStatus();
   };
 }
 
 StatusOr<std::optional<VerifiedManifest>> MountStateStore::LoadManifest() {
   StatusOr<std::optional<VerifiedManifest>> stored = OpenTrustStore(GetTrustDirectory()).Load();
+  is_directory_durable_ = had_record_ = stored.ok() && *stored;
   if (options_.shared_record == nullptr || !options_.start_from_record) return stored;
   std::optional<VerifiedManifest> shared = options_.shared_record->Load(options_.trusted_root);
-  if (!IsNewerRecord(shared, stored.value_or(std::nullopt))) return stored;
+  if (!IsNewerRecord(shared, stored.value_or(std::nullopt))) {
+    // A newer record may be that of another pilot, or of a mount of an earlier version. Version
+    // 0.3.0 leaves `shared` outdated.
+    const bool is_current = shared && shared->manifest.revision >= options_.live_revision_number;
+    return is_current ? shared : stored;
+  }
   if (!stored.ok()) errors_.AddError(fmt::format("the cache is unreadable: {}", stored.status()));
   manifest_writer_.StartWrite(MakeManifestWrite(*shared, /*has_cached_objects=*/true));
   return shared;
+}
+
+FollowedRecord MountStateStore::LoadShownRevision(const std::string& directory) const {
+  const auto load_manifest = [&](const std::string& path) {
+    auto record = OpenTrustStore(path).Load().value_or(std::nullopt);
+    return record ? std::make_shared<const VerifiedManifest>(*std::move(record)) : nullptr;
+  };
+  const auto adopted = load_manifest(directory + "/trust");
+  if (adopted == nullptr) return {};
+  if (options_.tag.empty()) return {adopted->manifest.revision, adopted};
+  const std::string path =
+      GetTagDirectory(directory, GetFollowedName(adopted->manifest, options_.tag));
+  const auto followed = load_manifest(path);
+  if (followed == nullptr || CompareManifests(*adopted, *followed) == ManifestOrder::kVoidsCurrent)
+    return {0, adopted};
+  return {LoadNumber(path).value_or(0), followed};
+}
+
+std::optional<VerifiedManifest> MountStateStore::InheritRecord(const VerifiedManifest* adopted,
+                                                               bool is_online) {
+  if (IsStoreInSharedCache(options_.mount_id)) return std::nullopt;
+  const auto load_min_number = [&](const VerifiedManifest& manifest) {
+    return options_.floor != nullptr ? options_.floor->LoadInitialNumber(manifest.key_list) : 0;
+  };
+  uint64_t number = 0;
+  if (adopted != nullptr) {
+    number = options_.tag.empty() ? adopted->manifest.revision
+                                  : LoadFollowedNumber(adopted->manifest).value_or(0);
+  }
+  const bool lacks_revision = !is_online && (adopted == nullptr || number == 0);
+  const bool goes_back = adopted != nullptr && number < load_min_number(*adopted);
+  if (had_record_ && !lacks_revision && !goes_back) return std::nullopt;
+
+  FollowedRecord best;
+  // The lowest revision that reaches the floor is the likeliest to be the mount's own.
+  const auto get_rank = [&](const FollowedRecord& record) {
+    const uint64_t min_number = load_min_number(*record.manifest);
+    const bool reaches_floor = min_number > 0 && record.number >= min_number;
+    return std::tuple(reaches_floor, reaches_floor ? ~record.number : record.number,
+                      record.manifest->manifest.revision);
+  };
+  for (const std::string& path :
+       ListOtherRecordDirectories(*file_system_, options_, directories_)) {
+    const FollowedRecord other = LoadShownRevision(path);
+    if (other.manifest == nullptr) continue;
+    if (adopted != nullptr) {
+      if (CompareManifests(*other.manifest, *adopted) == ManifestOrder::kVoidsCurrent)
+        return *other.manifest;
+      if (CompareManifests(*adopted, *other.manifest) == ManifestOrder::kVoidsCurrent) continue;
+    }
+    if (best.manifest == nullptr || get_rank(other) > get_rank(best)) best = other;
+  }
+  if (best.manifest == nullptr || !(lacks_revision || (goes_back && std::get<0>(get_rank(best)))))
+    return std::nullopt;
+  if (!options_.tag.empty() && best.number > 0)
+    WriteFollowed(best, /*has_cached_objects=*/false).IgnoreError();
+  return *best.manifest;
 }
 
 Status MountStateStore::SaveManifest(const VerifiedManifest& manifest,
@@ -87,7 +177,9 @@ Status MountStateStore::SaveManifest(const VerifiedManifest& manifest,
 
 Status MountStateStore::RestoreManifest(const VerifiedManifest& adopted) {
   ZENITH_ASSIGN_OR_RETURN(const auto record, OpenTrustStore(GetTrustDirectory()).Load());
-  return record ? OkStatus() : MakeManifestWrite(adopted, /*has_cached_objects=*/true)();
+  if (record) return OkStatus();
+  is_directory_durable_ = false;
+  return MakeManifestWrite(adopted, /*has_cached_objects=*/true)();
 }
 
 void MountStateStore::RecordAdoption(const VerifiedManifest& adopted) {
@@ -147,13 +239,17 @@ Status MountStateStore::WriteFollowed(const FollowedRecord& record, bool has_cac
   const std::string path = fmt::format("{}/{}", directory, record.number);
   ZENITH_RETURN_IF_ERROR(file_system_->OpenFile(path, OpenMode::kReadWrite).status());
   ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directory));
-  ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directory_));
+  ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directories_.mount));
   RemoveNumbersBelow(directory, record.number).IgnoreError();
   return OkStatus();
 }
 
 StatusOr<uint64_t> MountStateStore::LoadFollowedNumber(const Manifest& adopted) const {
-  ZENITH_ASSIGN_OR_RETURN(const auto numbers, ListNumbers(GetFollowedDirectory(adopted)));
+  return LoadNumber(GetFollowedDirectory(adopted));
+}
+
+StatusOr<uint64_t> MountStateStore::LoadNumber(const std::string& directory) const {
+  ZENITH_ASSIGN_OR_RETURN(const auto numbers, ListNumbers(directory));
   return numbers.empty() ? 0 : std::ranges::max(numbers);
 }
 

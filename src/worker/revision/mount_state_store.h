@@ -1,12 +1,15 @@
 // All that a mount records of its revisions, and the rules that reconcile the copies.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "worker/client_options.h"
 #include "worker/content/error_log.h"
+#include "worker/revision/record_directory.h"
 #include "worker/revision/record_writer.h"
 #include "worker/revision/signer_history.h"
 #include "worker/revision/trust_store.h"
@@ -34,8 +37,15 @@ class MountStateStore {
   MountStateStore(const ClientOptions& options, std::function<void()> sync_objects,
                   ErrorLog& errors);
 
-  // Returns the cache's record or, for a restarted daemon, its predecessor's if that is newer.
+  // Returns the mount's record in the cache or, for a restarted daemon, its predecessor's manifest.
   StatusOr<std::optional<VerifiedManifest>> LoadManifest();
+  // Call after LoadManifest, before the first revision is served. Returns the manifest of another
+  // mount of the cache, and copies its FollowedRecord, only if this mount would otherwise:
+  // - have no revision, because it has no record and is not `is_online`;
+  // - go back, as after an upgrade from a version whose mounts shared one record;
+  // - start, without a record, on a manifest that a revocation has voided.
+  // `adopted` may be null.
+  std::optional<VerifiedManifest> InheritRecord(const VerifiedManifest* adopted, bool is_online);
   // `current` is the adopted manifest, or null.
   Status SaveManifest(const VerifiedManifest& manifest, const VerifiedManifest* current);
   // Writes `adopted` if the cache has lost its record.
@@ -56,7 +66,7 @@ class MountStateStore {
   Status WriteFollowed(const FollowedRecord& record, bool has_cached_objects) const;
   StatusOr<uint64_t> LoadFollowedNumber(const Manifest& adopted) const;
 
-  // Returns the highest number that a mount with this cache directory and tag has recorded.
+  // Returns the highest number that any daemon of this mount has recorded with this tag.
   StatusOr<uint64_t> LoadHighestNumber(const VerifiedManifest& adopted) const;
   // Raises the floor to the first revision `number` unless that `is_voided`. Fails if a new mount
   // would go back.
@@ -68,14 +78,22 @@ class MountStateStore {
 
   // Returns the record of the manifest under which the tag `name` has last resolved.
   TrustStore OpenTagRecord(std::string_view name) const;
+  // Returns the newest record of the tags `names` that `adopted` does not void. That of the
+  // repository's first mount serves only if this mount has none.
+  std::optional<VerifiedManifest> LoadTagRecord(std::span<const std::string_view> names,
+                                                const VerifiedManifest& adopted) const;
   // For the records that are only hints: RevisionLog and PublishedReplicaStore.
   FileSystem& file_system() const { return *file_system_; }
-  std::string GetTrustDirectory() const { return directory_ + "/trust"; }
+  std::string GetTrustDirectory() const { return directories_.mount + "/trust"; }
+  std::string GetLogDirectory() const { return directories_.repository + "/trust/revisions"; }
+  // Where the number that kExportTag or a tag has named is recorded.
+  std::string GetFollowedDirectory(const Manifest& manifest) const;
 
  private:
   TrustStore OpenTrustStore(std::string directory) const;
-  std::string GetTagDirectory(std::string_view name) const;
-  std::string GetFollowedDirectory(const Manifest& manifest) const;
+  // Returns the revision that the mount with `directory` shows under this mount's tag, and its
+  // manifest. Number 0 means that it has not followed that tag. The manifest may be null.
+  FollowedRecord LoadShownRevision(const std::string& directory) const;
   RecordWriter::Write MakeManifestWrite(const VerifiedManifest& manifest, bool has_cached_objects);
   // Writes with `write_cache`, and raises the floor to `floor_number` unless that is 0.
   Status SaveRecord(RecordWriter& writer, const RecordWriter::Write& write_cache,
@@ -83,13 +101,16 @@ class MountStateStore {
                     bool is_cache_optional);
   // The followed number is the name of an empty file in `directory`.
   StatusOr<std::vector<uint64_t>> ListNumbers(const std::string& directory) const;
+  StatusOr<uint64_t> LoadNumber(const std::string& directory) const;
   Status RemoveNumbersBelow(const std::string& directory, uint64_t end_number) const;
 
   const ClientOptions& options_;
   const std::function<void()> sync_objects_;
   ErrorLog& errors_;
   const std::unique_ptr<FileSystem> file_system_;
-  const std::string directory_;  // See SelectRecordDirectory.
+  const RecordDirectories directories_;
+  bool had_record_ = false;  // In LoadManifest.
+  std::atomic<bool> is_directory_durable_ = false;
 
   mutable Mutex mutex_;             // Never held across I/O.
   SignerHistory own_signers_ = {};  // Used without ClientOptions::signers.

@@ -80,11 +80,25 @@ StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name, uint32_t jo
     return AddContext(revision.status(), "cannot resolve tag " + Quote(name));
   }
   ZENITH_RETURN_IF_ERROR(revision.status());
-  if (!refresh_status.ok()) return MakeUncertainTag(name, *revision, GetMessage(refresh_status));
+  return AddTagWarning(name, *revision, refresh_status, /*needs_timestamp=*/true);
+}
+
+std::string RevisionFinder::DescribeFirstTagUncertainty(const Revision& followed) const {
+  // The poller has yet to fetch the timestamp of a static web server.
+  return AddTagWarning(options_.tag, followed, tracker_.CheckLastRefresh(),
+                       /*needs_timestamp=*/false)
+      .warning;
+}
+
+ResolvedTag RevisionFinder::AddTagWarning(std::string_view name, const Revision& revision,
+                                          const Status& refresh_status,
+                                          bool needs_timestamp) const {
+  if (!refresh_status.ok()) return MakeUncertainTag(name, revision, GetMessage(refresh_status));
   const Freshness freshness = tracker_.freshness().GetFreshness();
-  if (freshness.IsWithin(kDefaultMaxAge)) return ResolvedTag{*revision};
+  if (freshness.IsWithin(kDefaultMaxAge) || !(needs_timestamp || freshness.has_timestamp))
+    return {revision};
   return MakeUncertainTag(
-      name, *revision,
+      name, revision,
       "the origin last vouched for it at " + FormatUnixTime(freshness.vouched_unix_seconds));
 }
 
@@ -164,14 +178,8 @@ StatusOr<Revision> RevisionFinder::FindTagOffline(std::string_view name) {
   if (PollUntil(try_current_index, kOfflineIndexTimeout, kOfflineIndexTimeout / 10)) return current;
 
   const auto manifest = tracker_.GetManifest();
-  std::optional<VerifiedManifest> record;
-  for (const std::string_view record_name : {name, kAllTagsRecordName}) {
-    auto candidate = state_.OpenTagRecord(record_name).Load().value_or(std::nullopt);
-    if (candidate && CompareManifests(*manifest, *candidate) != ManifestOrder::kVoidsCurrent &&
-        (!record || candidate->manifest.revision > record->manifest.revision)) {
-      record = std::move(candidate);
-    }
-  }
+  const std::optional<VerifiedManifest> record =
+      state_.LoadTagRecord(std::array{name, kAllTagsRecordName}, *manifest);
   if (!record) return current;
   ZENITH_ASSIGN_OR_RETURN(const Revision revision,
                           LookUpTag(catalogs_.local_reader(), record->manifest, name));

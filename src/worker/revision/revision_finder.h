@@ -24,10 +24,14 @@ class RevisionFinder {
   // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
   StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t job_user_id);
+  // Returns the warning that FindTag would have given for ClientOptions::tag at the client's start.
+  std::string DescribeFirstTagUncertainty(const Revision& followed) const;
   // Loads through `reader` what FindTag needs to resolve every tag of the adopted manifest offline.
   Status CacheTags(const TreeReader& reader);
 
  private:
+  ResolvedTag AddTagWarning(std::string_view name, const Revision& revision,
+                            const Status& refresh_status, bool needs_timestamp) const;
   Status RefreshWithinLimit(const std::function<bool()>& is_name_absent,
                             std::optional<uint32_t> job_user_id);
   // Returns kAborted if a replica has answered, but one that has not may have a newer revision.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -15,7 +14,7 @@
 #include "base/logging.h"
 #include "base/state_directory.h"
 #include "base/text.h"
-#include "base/user_namespace.h"
+#include "worker/revision/record_directory.h"
 
 namespace zenith {
 namespace {
@@ -24,6 +23,8 @@ namespace {
 // repository's root key, trusted root key and hashed name, and a checksum. It has a fixed size
 // below this, so a power loss leaves the old record or the new.
 constexpr size_t kSectorBytes = 512;
+// Bounds the number of processes that can be stopped within a write.
+constexpr size_t kMaxSectorCount = 256;
 // 258,000 names. A list grows by one for each new cache directory, root key or host name.
 constexpr uint64_t kMaxListBytes = 16 * kMiB;
 enum FieldIndex : size_t {
@@ -76,16 +77,40 @@ bool IsSameRepository(const std::vector<std::string_view>& fields, const KeyList
          });
 }
 
+std::vector<std::string_view> SplitSectors(std::string_view text) {
+  std::vector<std::string_view> sectors;
+  for (size_t offset = 0; offset < text.size(); offset += kSectorBytes)
+    sectors.push_back(text.substr(offset, kSectorBytes));
+  return sectors;
+}
+
+uint64_t ParseHighestNumber(std::string_view text, const KeyList& key_list) {
+  uint64_t number = 0;
+  for (const std::string_view sector : SplitSectors(text))
+    number = std::max(number, ParseNumber(sector, key_list));
+  return number;
+}
+
+// `type` is F_WRLCK or F_UNLCK. Returns false only if another process has locked the sector.
+bool SetSectorLock(const FileDescriptor& file, size_t offset, int16_t type) {
+  struct flock range = {.l_type = type,
+                        .l_whence = SEEK_SET,
+                        .l_start = static_cast<off_t>(offset),
+                        .l_len = kSectorBytes};
+  return fcntl(file.get(), F_OFD_SETLK, &range) == 0 || (errno != EAGAIN && errno != EACCES);
+}
+
 // Returns an empty string after a failure.
-std::string ReadSector(const FileDescriptor& file) {
-  std::string text(kSectorBytes, '\0');
+std::string ReadSectors(const FileDescriptor& file) {
+  std::string text(kMaxSectorCount * kSectorBytes, '\0');
   text.resize(std::max<ssize_t>(pread(file.get(), text.data(), text.size(), 0), 0));
   return text;
 }
 
 // Appends if `file` has O_APPEND.
-bool WriteSector(const FileDescriptor& file, std::string_view text) {
-  return pwrite(file.get(), text.data(), text.size(), 0) == std::ssize(text) &&
+bool WriteSector(const FileDescriptor& file, std::string_view text, size_t offset = 0) {
+  return pwrite(file.get(), text.data(), text.size(), static_cast<off_t>(offset)) ==
+             std::ssize(text) &&
          fdatasync(file.get()) == 0;
 }
 
@@ -114,40 +139,52 @@ StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const st
 
 StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions& options,
                                                              const std::string& mount_point) {
-  ZENITH_ASSIGN_OR_RETURN(const std::string directory, FindStateDirectory("zenith-mount"));
   const std::filesystem::path full_path = options.cache_directory;
   const auto cache_path =
       options.is_default_cache ? full_path.filename() : (full_path / "").lexically_normal();
   utsname host = {};  // Machines may share the directory.
   uname(&host);
-  const std::string name =
-      ComputeHash(fmt::format("{} {} {} {}", host.nodename, Quote(cache_path.string()),
-                              options.trusted_root.ToHex(), options.tag))
-          .ToHex();
+  const std::string cache_key =
+      fmt::format("{} {} {} {}", host.nodename, Quote(cache_path.string()),
+                  options.trusted_root.ToHex(), options.tag);
+  const std::string name = ComputeHash(fmt::format("{} {}", cache_key, options.mount_id)).ToHex();
   auto floor = std::unique_ptr<RevisionFloor>(new RevisionFloor());
-  floor->directory_ = directory;
   floor->trusted_root_ = options.trusted_root;
   floor->name_ = name;
-  ZENITH_ASSIGN_OR_RETURN(floor->file_, OpenOrCreateFile(directory, name, O_RDWR));
-  floor->initial_record_ = ReadSector(floor->file_);
+  if (const Status status = floor->OpenRecord(FindStateDirectory("zenith-mount")); !status.ok()) {
+    // Not beside the default cache, because the same cleanup would remove both.
+    if (!floor->OpenRecord(PrepareUserDirectory("/dev/shm", "zenith-mount")).ok()) return status;
+    LogWarning("after a reboot and a loss of its cache, this mount may go back: {}", status);
+  }
 
   // Independent pilot jobs mount at the same path, each in its own namespace.
-  const bool is_pilot = IsSingleUserNamespace();
-  const std::string mount_key = fmt::format(
-      "{}{} {}", Quote(mount_point), is_pilot ? Quote(cache_path.string()) : "", options.tag);
+  const bool is_pilot = options.is_pilot;
+  const bool is_store = IsStoreInSharedCache(options.mount_id);
+  const std::string mount_key =
+      fmt::format("{}{}{} {}", Quote(mount_point), is_pilot ? Quote(cache_path.string()) : "",
+                  is_pilot && is_store ? options.mount_id : "", options.tag);
   const Hash host_hash = ComputeHash(fmt::format("{} {}", host.nodename, mount_key));
   // The directory of the host's root belongs to one machine, which may be renamed.
   const Hash list_hash = geteuid() == 0 && !is_pilot ? ComputeHash(mount_key) : host_hash;
-  if (const Status status =
-          floor->OpenRecordList(list_hash.ToHex() + ".list", host_hash.ToHex() + ".last");
+  // Up to version 0.5.0, all mounts of a cache had one record.
+  const std::string shared_name = is_store ? "" : ComputeHash(cache_key).ToHex();
+  if (const Status status = floor->OpenRecordList(list_hash.ToHex() + ".list",
+                                                  host_hash.ToHex() + ".last", shared_name);
       !status.ok()) {
     LogWarning("with another --cache or --trust, this mount may go back: {}", status);
   }
   return floor;
 }
 
-Status RevisionFloor::OpenRecordList(const std::string& list_name,
-                                     const std::string& pointer_name) {
+Status RevisionFloor::OpenRecord(const StatusOr<std::string>& directory) {
+  ZENITH_ASSIGN_OR_RETURN(directory_, directory);
+  ZENITH_ASSIGN_OR_RETURN(file_, OpenOrCreateFile(directory_, name_, O_RDWR));
+  initial_record_ = ReadSectors(file_);
+  return OkStatus();
+}
+
+Status RevisionFloor::OpenRecordList(const std::string& list_name, const std::string& pointer_name,
+                                     const std::string& shared_name) {
   const auto file_system = MakeConfinedFileSystem(directory_);
   Status status;
   const auto read_file = [&](std::string_view name) {
@@ -164,7 +201,7 @@ Status RevisionFloor::OpenRecordList(const std::string& list_name,
     if (Hash::FromHex(name).ok() && std::ranges::count(names, name) == 0)
       unlisted_names_ += "\n" + name;
   }
-  names.push_back(last_name);
+  names.insert(names.end(), {last_name, shared_name});
   for (const std::string_view name : names) {
     if (name != name_ && Hash::FromHex(name).ok()) earlier_records_.emplace(name, read_file(name));
   }
@@ -173,21 +210,25 @@ Status RevisionFloor::OpenRecordList(const std::string& list_name,
   return status;
 }
 
-uint64_t RevisionFloor::LoadOwnNumber(const KeyList& key_list) const {
-  return ParseNumber(ReadSector(file_), key_list);
-}
-
 std::map<std::string, uint64_t> RevisionFloor::ListInitialNumbers(const KeyList& key_list) const {
-  std::map<std::string, uint64_t> numbers = {{name_, ParseNumber(initial_record_, key_list)}};
+  std::map<std::string, uint64_t> numbers = {
+      {name_, ParseHighestNumber(initial_record_, key_list)}};
   for (const auto& [name, text] : earlier_records_) {
-    if (IsSameRepository(SplitRecord(text), key_list, trusted_root_))
-      numbers[name] = ParseNumber(text, key_list);
+    const auto is_same_repository = [&](std::string_view sector) {
+      return IsSameRepository(SplitRecord(sector), key_list, trusted_root_);
+    };
+    if (std::ranges::any_of(SplitSectors(text), is_same_repository))
+      numbers[name] = ParseHighestNumber(text, key_list);
   }
   return numbers;
 }
 
 uint64_t RevisionFloor::LoadNumber(const KeyList& key_list) const {
-  uint64_t max_number = LoadOwnNumber(key_list);
+  return std::max(ParseHighestNumber(ReadSectors(file_), key_list), LoadInitialNumber(key_list));
+}
+
+uint64_t RevisionFloor::LoadInitialNumber(const KeyList& key_list) const {
+  uint64_t max_number = 0;
   for (const auto& [name, number] : ListInitialNumbers(key_list))
     max_number = std::max(max_number, number);
   return max_number;
@@ -210,14 +251,20 @@ Status RevisionFloor::CheckRevision(uint64_t number, const VerifiedManifest& ado
 Status RevisionFloor::RecordRevision(uint64_t number, const VerifiedManifest& manifest) {
   const std::string text = FormatRecord(number, manifest, trusted_root_);
   Status status;
-  TEMP_FAILURE_RETRY(flock(file_.get(), LOCK_EX));
+  size_t offset = 0;
+  while (!SetSectorLock(file_, offset, F_WRLCK)) {
+    offset += kSectorBytes;
+    if (offset == kMaxSectorCount * kSectorBytes)
+      return PathError("lock", directory_ + "/" + name_);
+  }
+  const std::string old_text = ReadSectors(file_).erase(0, offset).substr(0, kSectorBytes);
   // An equal number is written again only after a failure, which may have left it unsynced.
-  if (const uint64_t old_number = LoadOwnNumber(manifest.key_list);
+  if (const uint64_t old_number = ParseNumber(old_text, manifest.key_list);
       number > old_number || (number == old_number && has_failed_)) {
-    has_failed_ = !WriteSector(file_, text);
+    has_failed_ = !WriteSector(file_, text, offset);
     if (has_failed_) status = PathError("write", directory_ + "/" + name_);
   }
-  flock(file_.get(), LOCK_UN);
+  SetSectorLock(file_, offset, F_UNLCK);
   if (list_file_.is_valid() && WriteSector(list_file_, unlisted_names_)) list_file_.Reset();
   if (!status.ok()) {
     LogWarning("after a loss of its cache, this mount may go back from revision {}: {}", number,

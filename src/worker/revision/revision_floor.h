@@ -1,4 +1,4 @@
-// The highest revision that the mounts of one cache directory have used, recorded outside it.
+// The highest revision that a mount has used, recorded outside its cache.
 #pragma once
 
 #include <map>
@@ -13,12 +13,13 @@ namespace zenith {
 
 // Without it, a mount that has lost its cache would take whatever revision its tag names by now, or
 // the first replicas offer. The record is one line, which is overwritten in place. Processes may
-// share it. Calls of RecordRevision must not overlap.
+// share it: each writer locks any free sector of the file, and the highest number counts. Calls of
+// RecordRevision must not overlap.
 class RevisionFloor {
  public:
-  // Opens the record for this host and the cache directory, root key and tag of `options`. Every
-  // record that `mount_point` has used with that tag counts too, with its present number, if it is
-  // of the same repository. In a namespace of a single user, it must also be of the same cache
+  // Opens the record for this host and the cache directory, root key, tag and mount ID of
+  // `options`. Every record that `mount_point` has used with that tag counts too, with its present
+  // number, if it is of the same repository. For a pilot, it must also be of the same cache
   // directory. Needs the privileges of the mount's owner, which the other methods do not.
   static StatusOr<std::unique_ptr<RevisionFloor>> Open(const ClientOptions& options,
                                                        const std::string& mount_point);
@@ -31,14 +32,17 @@ class RevisionFloor {
   Status RecordRevision(uint64_t number, const VerifiedManifest& manifest);
   // Returns 0 if the record is empty, malformed or voided by `key_list`.
   uint64_t LoadNumber(const KeyList& key_list) const;
+  // Likewise, at the time of Open.
+  uint64_t LoadInitialNumber(const KeyList& key_list) const;
 
  private:
   RevisionFloor() = default;
 
+  Status OpenRecord(const StatusOr<std::string>& directory);
   // Reads the records in the list `list_name`, and the one in `pointer_name`, where version 0.4.0
-  // names the mount point's last record.
-  Status OpenRecordList(const std::string& list_name, const std::string& pointer_name);
-  uint64_t LoadOwnNumber(const KeyList& key_list) const;
+  // names the mount point's last record. Also reads `shared_name`, unless that is empty.
+  Status OpenRecordList(const std::string& list_name, const std::string& pointer_name,
+                        const std::string& shared_name);
   // Returns the numbers that all records that count had in Open, by name.
   std::map<std::string, uint64_t> ListInitialNumbers(const KeyList& key_list) const;
 

@@ -22,12 +22,18 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       catalogs_(catalogs),
       state_(state),
       errors_(errors),
-      revision_log_(state.file_system(), state.GetTrustDirectory() + "/revisions",
-                    options.trusted_root, catalogs.local_reader()),
+      revision_log_(state.file_system(), state.GetLogDirectory(), options.trusted_root,
+                    catalogs.local_reader()),
       replica_store_(state.file_system(), state.GetTrustDirectory(), options.trusted_root) {}
 
 Status RevisionTracker::Start() {
-  ZENITH_RETURN_IF_ERROR(AdoptFirstRevision());
+  const Status status = AdoptFirstRevision();
+  if (!options_.start_from_record) {
+    if (auto inherited =
+            state_.InheritRecord(GetManifest().get(), GetLastContactTime().has_value()))
+      Adopt(*std::move(inherited)).IgnoreError();
+  }
+  if (GetManifest() == nullptr) return status;
   // The first refresh accepts a cache's copy, which is all that a site has during an outage.
   if (options_.needs_current_revision && GetLastContactTime() &&
       fetcher_.sources().proxy_count() > 0)
@@ -40,6 +46,8 @@ Status RevisionTracker::AdoptFirstRevision() {
   revision_log_.StartLoad();
   MutexLock lock(adoption_mutex_);
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> record, state_.LoadManifest());
+  if (!record && options_.start_from_record)
+    record = state_.InheritRecord(/*adopted=*/nullptr, /*is_online=*/false);
   replica_store_.Load();
   if (record) FollowPublishedReplicas(*record);
   lock.unlock();
@@ -61,7 +69,21 @@ Status RevisionTracker::AdoptFirstRevision() {
 }
 
 Status RevisionTracker::Refresh(bool bypass_cache,
-                                std::function<void(const Status&)> on_incomplete) {
+                                const std::function<void(const Status&)>& on_incomplete) {
+  Status completeness;
+  Status status = FetchAndAdopt(bypass_cache, completeness);
+  if (status.ok() && !completeness.ok() && on_incomplete) on_incomplete(completeness);
+  const MutexLock lock(mutex_);
+  last_refresh_status_ = status.ok() ? completeness : status;
+  return status;
+}
+
+Status RevisionTracker::CheckLastRefresh() const {
+  const MutexLock lock(mutex_);
+  return last_refresh_status_;
+}
+
+Status RevisionTracker::FetchAndAdopt(bool bypass_cache, Status& completeness) {
   const auto current = GetManifest();
   std::vector<std::string> timestamps;
   const LatestManifestOptions search{
@@ -78,7 +100,7 @@ Status RevisionTracker::Refresh(bool bypass_cache,
             }
           },
       .on_timestamp = [&](const std::string& bytes) { timestamps.push_back(bytes); },
-      .on_incomplete = std::move(on_incomplete)};
+      .on_incomplete = [&](const Status& cause) { completeness = cause; }};
   ZENITH_ASSIGN_OR_RETURN(VerifiedManifest latest,
                           FetchLatestManifest(fetcher_, options_.trusted_root, search));
   ZENITH_RETURN_IF_ERROR(Adopt(std::move(latest)));
@@ -88,10 +110,12 @@ Status RevisionTracker::Refresh(bool bypass_cache,
   return OkStatus();
 }
 
-Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetched) {
+Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetched,
+                                      bool& is_verified) {
   StatusOr<std::optional<VerifiedManifest>> checked = CheckReplicaManifest(
       fetcher_, replica, fetched.text, options_.trusted_root, GetManifest().get());
-  if (!checked.ok() || !*checked) RecordAnswer(replica, fetched.text, checked.status());
+  is_verified = checked.ok();
+  if (!checked.ok() || !*checked) RecordAnswer(fetched.text, checked.status());
   ZENITH_ASSIGN_OR_RETURN(std::optional<VerifiedManifest> newer, std::move(checked));
   if (newer) ZENITH_RETURN_IF_ERROR(Adopt(*std::move(newer)));
   freshness_.OfferTimestamp(fetched.evidence.timestamp);
@@ -102,23 +126,22 @@ Status RevisionTracker::OfferManifest(int replica, const FetchedManifest& fetche
 }
 
 // `text` is a manifest that does not replace the adopted one.
-void RevisionTracker::RecordAnswer(int replica, std::string_view text,
-                                   const Status& verification_status) {
+void RevisionTracker::RecordAnswer(std::string_view text, const Status& verification_status) {
   const MutexLock lock(mutex_);
-  if (text == manifest_->bytes) {
-    last_match_time_ = GetMonotonicTime();
+  if (text == manifest_->bytes) last_match_time_ = GetMonotonicTime();
+  if (verification_status.ok() || absl::IsCancelled(verification_status)) return;
+  const StatusOr<Manifest> offered = DecodeManifest(text);
+  if (!offered.ok() || offered->revision < manifest_->manifest.revision) {
+    verification_failure_ = {verification_status, manifest_->manifest.revision};
     return;
   }
-  const StatusOr<Manifest> offered = DecodeManifest(text);
-  if (!offered.ok() || offered->revision < manifest_->manifest.revision) return;
-  const Status cause = !verification_status.ok()
-                           ? verification_status
-                           : UnauthenticatedError("{}: key list {} does not permit its signing key",
-                                                  fetcher_.sources().replica_url(replica),
-                                                  manifest_->key_list.number);
   verification_failure_ = {
-      AddContext(cause, fmt::format("cannot adopt revision {}", offered->revision)),
+      AddContext(verification_status, fmt::format("cannot adopt revision {}", offered->revision)),
       offered->revision};
+  if (manifest_->key_list.HasSigningKey(offered->signing_key) ||
+      manifest_->IsRevoked(offered->signing_key)) {
+    known_signer_failure_ = verification_failure_;
+  }
 }
 
 Status RevisionTracker::CheckPendingWrite() const {
@@ -142,6 +165,10 @@ Status RevisionTracker::CheckAdoption() const {
            now - failure.time <= lifetime + 2 * options_.fetch.timeout;
   };
   if (is_current(adoption_failure_)) return adoption_failure_.error;
+  // A mirror that has seen a lost key change keeps sending the adopted manifest, but the origin no
+  // longer vouches for that.
+  if (is_current(known_signer_failure_) && !freshness_.GetFreshness().IsWithin(2 * lifetime))
+    return known_signer_failure_.error;
   // Report `verification_failure_` only if no replica has sent the adopted manifest within
   // `lifetime` before it, since anybody can forge a manifest that fails verification.
   const bool is_matched = verification_failure_.time - last_match_time_ <= lifetime;
@@ -217,7 +244,7 @@ void RevisionTracker::Install(VerifiedManifest verified) {
   freshness_.SetManifest(manifest_);
   revision_log_.AddRevision(MakeRevision(manifest_->manifest), manifest_);
   last_match_time_ = GetMonotonicTime();
-  adoption_failure_ = verification_failure_ = {};
+  adoption_failure_ = verification_failure_ = known_signer_failure_ = {};
 }
 
 std::shared_ptr<const VerifiedManifest> RevisionTracker::GetManifest() const {

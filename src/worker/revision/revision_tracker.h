@@ -27,10 +27,14 @@ class RevisionTracker {
 
   // Asks every replica now. If it succeeds, but a replica that did not answer may have a newer
   // revision, it calls `on_incomplete` with the cause.
-  Status Refresh(bool bypass_cache, std::function<void(const Status&)> on_incomplete = nullptr);
+  Status Refresh(bool bypass_cache,
+                 const std::function<void(const Status&)>& on_incomplete = nullptr);
+  // An error if the last Refresh has failed or was incomplete.
+  Status CheckLastRefresh() const;
 
   // Adopts the manifest `text` that `replica` sent, if it is trusted and newer. May block.
-  Status OfferManifest(int replica, const FetchedManifest& fetched);
+  // `is_verified` tells a failure of the adoption from one of the reply.
+  Status OfferManifest(int replica, const FetchedManifest& fetched, bool& is_verified);
 
   std::shared_ptr<const VerifiedManifest> GetManifest() const;
   Revision GetRevision() const;
@@ -44,8 +48,8 @@ class RevisionTracker {
   std::optional<uint64_t> FindVoidedRevision() const;
   void SetAdoptionCallback(std::function<void(const Revision&)> callback);
 
-  // An error while replicas offer a newer revision that cannot be adopted, or the cache lacks the
-  // record of the adopted one.
+  // An error while replicas offer a newer revision that cannot be adopted, or only replies that
+  // fail verification arrive, or the cache lacks the record of the adopted one.
   Status CheckAdoption() const;
   // An error while the write of a manifest, for which every adoption waits, exceeds the timeout.
   Status CheckPendingWrite() const;
@@ -63,13 +67,14 @@ class RevisionTracker {
   };
 
   Status AdoptFirstRevision();
+  Status FetchAndAdopt(bool bypass_cache, Status& completeness);
   Status Adopt(VerifiedManifest candidate);
   Status CacheAndInstall(VerifiedManifest candidate);
   Status SaveManifest(const VerifiedManifest& manifest)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
   void FollowPublishedReplicas(const VerifiedManifest& manifest)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);
-  void RecordAnswer(int replica, std::string_view text, const Status& verification_status);
+  void RecordAnswer(std::string_view text, const Status& verification_status);
   void Install(VerifiedManifest verified);
 
   const ClientOptions& options_;
@@ -95,6 +100,9 @@ class RevisionTracker {
   // Applies if the running write of a manifest outlasts the timeout.
   Failure pending_write_failure_ ABSL_GUARDED_BY(mutex_);
   Failure verification_failure_ ABSL_GUARDED_BY(mutex_);
+  // The last of those whose signing key the adopted key list permits or revokes.
+  Failure known_signer_failure_ ABSL_GUARDED_BY(mutex_);
+  Status last_refresh_status_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

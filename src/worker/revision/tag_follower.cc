@@ -22,6 +22,15 @@ Status TagFollower::Start() {
     return OkStatus();
   }
   Update(/*may_advance=*/true);
+  const auto adopted = tracker_.GetManifest();
+  if (const uint64_t exported_number = GetExportedNumber(adopted->manifest);
+      exported_number != 0 && exported_number < GetRevision().number) {
+    return FailedPreconditionError(
+        "the store's highest revision is {0}, and a mount never goes back from {1}; export "
+        "revision {1} or later, or delete {2}",
+        exported_number, GetRevision().number,
+        Quote(state_.GetFollowedDirectory(adopted->manifest)));
+  }
   if (!NeedsUpdate() && GetRevision().number != 0) UpdateRoot().IgnoreError();
   return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
 }
@@ -52,6 +61,13 @@ Status TagFollower::LoadRecord() {
   ZENITH_ASSIGN_OR_RETURN(const FollowedRecord record,
                           state_.LoadFollowed(*tracker_.GetManifest()));
   if (record.number == 0) return OkStatus();
+  // Another pilot, or a mount of an earlier version, may share the record.
+  const uint64_t max_own_number = options_.switches_automatically ? tracker_.GetRevision().number
+                                                                  : options_.live_revision_number;
+  if (options_.start_from_record && record.number > max_own_number &&
+      record.number > options_.live_revision_number) {
+    return OkStatus();
+  }
   const auto revision =
       LookUpRevision(catalogs_.local_reader(), record.manifest->manifest, record.number);
   const MutexLock lock(mutex_);

@@ -8,7 +8,9 @@ namespace {
 constexpr uint64_t kMaxRecordBytes = 64 * kMiB;
 // Files are padded to a multiple of this, so that a longer record rarely needs more disk space.
 constexpr size_t kPaddingBytes = 16 * kKiB;
-constexpr std::chrono::seconds kLockTimeout{10};
+// Every slot in use slows Load, so a writer waits briefly for the first.
+constexpr std::chrono::milliseconds kFirstSlotTimeout{250};
+constexpr int kMaxSlotCount = 256;
 
 }  // namespace
 
@@ -62,10 +64,19 @@ Status TrustStore::WriteCopy(int copy_index, std::string_view content, bool shou
 
 Status TrustStore::Save(const VerifiedManifest& manifest) {
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
-  ZENITH_ASSIGN_OR_RETURN(const FileDescriptor lock,
-                          WaitForFileLock(directory_ + "/lock", kLockTimeout, file_system_));
-  ZENITH_ASSIGN_OR_RETURN(const auto first, LoadFile(GetCopyPath(0)));
-  ZENITH_ASSIGN_OR_RETURN(const auto second, LoadFile(GetCopyPath(1)));
+  int slot = 0;
+  StatusOr<FileDescriptor> lock =
+      WaitForFileLock(directory_ + "/lock", kFirstSlotTimeout, file_system_);
+  while (absl::IsFailedPrecondition(lock.status()) && ++slot < kMaxSlotCount)
+    lock = LockFile(fmt::format("{}/lock-{}", directory_, slot), file_system_);
+  ZENITH_RETURN_IF_ERROR(lock.status());
+  return WriteSlot(slot, manifest);
+}
+
+Status TrustStore::WriteSlot(int slot, const VerifiedManifest& manifest) {
+  const int first_index = 2 * slot;
+  ZENITH_ASSIGN_OR_RETURN(const auto first, LoadFile(GetCopyPath(first_index)));
+  ZENITH_ASSIGN_OR_RETURN(const auto second, LoadFile(GetCopyPath(first_index + 1)));
   if (IsNewerRecord(first, manifest) || IsNewerRecord(second, manifest)) return OkStatus();
 
   ByteWriter writer;
@@ -73,14 +84,14 @@ Status TrustStore::Save(const VerifiedManifest& manifest) {
   std::string content = writer.TakeBytes();
   content.resize((content.size() / kPaddingBytes + 1) * kPaddingBytes);
   if (!first && !second) {
-    // Copy 1 is not synced, to shorten the first mount; the next Save overwrites it first.
-    ZENITH_RETURN_IF_ERROR(WriteCopy(1, content, false));
-    ZENITH_RETURN_IF_ERROR(WriteCopy(0, content, true));
+    // The second copy is not synced, to shorten the first mount; the next Save overwrites it first.
+    ZENITH_RETURN_IF_ERROR(WriteCopy(first_index + 1, content, false));
+    ZENITH_RETURN_IF_ERROR(WriteCopy(first_index, content, true));
   } else {
     const int older_index = IsNewerRecord(second, first) ? 0 : 1;
-    ZENITH_RETURN_IF_ERROR(WriteCopy(older_index, content, true));
+    ZENITH_RETURN_IF_ERROR(WriteCopy(first_index + older_index, content, true));
     if (!first || !second) ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
-    ZENITH_RETURN_IF_ERROR(WriteCopy(1 - older_index, content, true));
+    ZENITH_RETURN_IF_ERROR(WriteCopy(first_index + 1 - older_index, content, true));
     if (first && second) return OkStatus();
   }
   ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));

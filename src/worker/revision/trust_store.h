@@ -1,4 +1,4 @@
-// The durable record of the newest manifest that a cache directory has seen.
+// The durable record of the newest manifest that a mount has seen.
 #pragma once
 
 #include <optional>
@@ -15,7 +15,8 @@ bool IsNewerRecord(const std::optional<VerifiedManifest>& left,
 
 // The record is kept twice and overwritten in place, one copy at a time. So a crash or one corrupt
 // file loses nothing, and a full disk does not keep a worker from adopting revisions. Several
-// processes and repositories may share `directory`. Not thread-safe.
+// processes and repositories may share `directory`. A writer locks any free slot of two copies, so
+// a stopped one blocks no other. Not thread-safe.
 class TrustStore {
  public:
   TrustStore(FileSystem& file_system, std::string directory, PublicKey trusted_root);
@@ -30,6 +31,7 @@ class TrustStore {
   std::string GetCopyPath(int copy_index) const;
   // A corrupt or foreign record is std::nullopt; a failure to read is an error.
   StatusOr<std::optional<VerifiedManifest>> LoadFile(const std::string& path) const;
+  Status WriteSlot(int slot, const VerifiedManifest& manifest);
   Status WriteCopy(int copy_index, std::string_view content, bool should_sync);
 
   FileSystem& file_system_;

@@ -1,0 +1,197 @@
+"""Mounts of one repository that share a cache share its blocks, and not their revisions."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import ZENITH_BINARY, run_zenith, wait_until
+from harness.cluster import Mount
+from harness.exports import run_export
+from harness.fault_relay import FaultRelay
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces")
+
+
+@pytest.fixture(autouse=True)
+def publish_first_revision(cluster):
+    cluster.start_origin()
+    publish_release(cluster, "1")
+
+
+@pytest.fixture
+def mirror(cluster):
+    """Stays at revision 1, while the origin has revision 2."""
+    with FaultRelay(cluster.origin.port) as relay:
+        replica = cluster.start_replica(upstreams=[relay])
+        replica.wait_for_revision(1)
+        relay.is_cut = True
+        publish_release(cluster, "2")
+        yield replica
+
+
+def publish_release(cluster, text):
+    return cluster.publish({"file": text}, "app", "--tag=stable", "--move-tag", wait=False)
+
+
+def start_mount(cluster, url, *options, binary=ZENITH_BINARY):
+    mount = Mount(cluster.directory / f"mount{len(cluster.mounts)}", [url],
+                  ["--trust", cluster.trust_key, *options], cluster.directory / "cache")
+    cluster.mounts.append(mount)
+    mount.binary = binary
+    return mount.start()
+
+
+def run_pilot(cluster, url, *options, path="/mnt", file="app/file", **run_options):
+    return run_zenith("exec", url, "--trust", cluster.trust_key, "--at", path, *options,
+                      "--cache", cluster.directory / "cache", "--", "cat", f"{path}/{file}",
+                      **run_options)
+
+
+def export_store(cluster, name):
+    run_export(cluster, "store", cluster.directory / name, "app")
+    return f"file://{cluster.directory / name}"
+
+
+def kill_process(mount, role):
+    status = mount.get_status()
+    os.kill(status[role], signal.SIGKILL)
+    wait_until(lambda: mount.get_status()["restart_count"] > status["restart_count"])
+
+
+def assert_keeps_revision(mount, number):
+    for restart in (lambda: None, lambda: run_zenith("reload", mount.path),
+                    lambda: kill_process(mount, "worker_pid"), mount.restart):
+        restart()
+        job = run_zenith("run", mount.path, "--", "cat", mount.path / "app/file")
+        assert (job.stdout, job.stderr) == (str(number), "")
+        assert mount.get_revision() == number
+
+
+@pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])
+@pytest.mark.parametrize("step", [1, -1], ids=["lagging_first", "lagging_last"])
+def test_mount_stays_on_the_revision_of_its_own_source(cluster, mirror, options, step):
+    sources = [mirror, cluster.origin][::step]
+    lagging, current = [start_mount(cluster, source.url, *options) for source in sources][::step]
+    assert_keeps_revision(lagging, 1)
+    assert_keeps_revision(current, 2)
+
+
+@needs_root
+def test_pilot_stays_on_the_revision_of_its_own_source_and_never_goes_back(cluster, mirror):
+    assert run_pilot(cluster, cluster.origin.url).stdout == "2"
+    assert run_pilot(cluster, mirror.url, path="/media").stdout == "1"
+    assert run_pilot(cluster, mirror.url).stdout == "2"
+
+
+def test_manual_mount_never_gets_the_revision_that_another_has_followed(cluster):
+    manual = start_mount(cluster, cluster.origin.url, "--tag=stable", "--switch=manual")
+    automatic = start_mount(cluster, cluster.origin.url, "--tag=stable")
+    automatic.wait_for_revision(publish_release(cluster, "2")["revision"])
+    run_zenith("reload", manual.path)
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    assert run_zenith("switch", manual.path).stdout == "already at revision 1\n"
+    assert_keeps_revision(manual, 1)
+
+
+@needs_root
+def test_each_store_shows_its_own_revision(cluster):
+    urls = [export_store(cluster, "first")]
+    publish_release(cluster, "2")
+    urls.append(export_store(cluster, "second"))
+    publish_release(cluster, "3")
+    urls.append(cluster.origin.url)
+    assert [run_pilot(cluster, url).stdout for url in urls[::-1] + urls] == list("321123")
+    for number, url in reversed(list(enumerate(urls, 1))):
+        assert_keeps_revision(start_mount(cluster, url), number)
+
+
+def test_mount_of_a_store_that_went_back_is_refused(cluster):
+    export_store(cluster, "backup")
+    publish_release(cluster, "2")
+    mount = start_mount(cluster, export_store(cluster, "store"))
+    mount.stop()
+    shutil.rmtree(cluster.directory / "store")
+    (cluster.directory / "backup").rename(cluster.directory / "store")
+    error = run_zenith(*mount.arguments, expected_exit_code=1, timeout=60).stderr
+    assert "the store's highest revision is 1, and a mount never goes back from 2" in error
+
+
+def test_running_mount_keeps_its_store(cluster):
+    export_store(cluster, "first")
+    link = cluster.directory / "current"
+    link.symlink_to("first")
+    mount = start_mount(cluster, f"file://{link}")
+    publish_release(cluster, "2")
+    second_url = export_store(cluster, "second")
+    link.unlink()
+    link.symlink_to("second")
+    run_zenith("reload", mount.path)
+    run_zenith("reload", mount.path, f"--set=url={second_url}", expected_exit_code=1)
+    assert "the store of a running mount cannot change" in mount.read_log()
+    assert mount.get_status()["adopted_revision"] == 1
+    copy = shutil.copytree(cluster.directory / "first", cluster.directory / "copy")
+    run_zenith("reload", mount.path, f"--set=url=file://{copy}")
+    assert (mount.path / "app/file").read_text() == "1"
+
+
+@needs_root
+def test_tagged_pilot_leaves_the_files_of_another_readable_in_an_outage(cluster):
+    url = cluster.origin.url
+    # With these, the directory has a catalog of its own.
+    cluster.publish({f"file{index}": "cached" for index in range(3000)}, "large")
+    assert run_pilot(cluster, url, file="large/file0").stdout == "cached"
+    cluster.publish({"added": ""}, "large", "--overlay")
+    assert run_pilot(cluster, url, "--tag=stable").stdout == "1"
+    cluster.origin.stop()
+    assert run_pilot(cluster, url, "--timeout=5s", file="large/file0").stdout == "cached"
+
+
+@pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])
+def test_first_start_in_an_outage_takes_the_revision_of_another_mount(cluster, options):
+    run_zenith("prefetch", start_mount(cluster, cluster.origin.url, *options).path / "app")
+    cluster.origin.stop()
+    mount = start_mount(cluster, cluster.origin.url, "--timeout=2s", *options)
+    assert (mount.path / "app/file").read_text() == "1"
+
+
+@pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])
+def test_locks_of_a_stopped_mount_block_no_other(cluster, options):
+    mount = start_mount(cluster, cluster.origin.url, *options)
+    paths = [*mount.cache_directory.glob("t*/**/lock"),
+             *Path(os.environ["XDG_STATE_HOME"]).glob("zenith-mount/*")]
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            file = stack.enter_context(path.open("r+"))
+            fcntl.flock(file, fcntl.LOCK_EX)
+            fcntl.lockf(file, fcntl.LOCK_EX, 512)
+        mount.wait_for_revision(publish_release(cluster, "2")["revision"])
+        run_zenith("probe", mount.path)
+        run_zenith("prefetch", mount.path / "app")
+        cluster.origin.stop()
+        assert (mount.restart().path / "app/file").read_text() == "2"
+    mount.stop()
+    shutil.rmtree(mount.cache_directory)
+    assert any(b"00000002 " in path.read_bytes()[512:] for path in paths if path.exists())
+
+
+@pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])
+@pytest.mark.parametrize("old_binary", ["0.5.0"], indirect=True)
+def test_mounts_that_shared_one_record_do_not_go_back_after_an_upgrade(
+        cluster, mirror, old_binary, options):
+    mounts = [start_mount(cluster, cluster.origin.url, *options, binary=old_binary)
+              for _ in range(3)]
+    run_zenith("prefetch", mounts[0].path / "app")
+    cluster.origin.stop()
+    for mount in mounts[1:]:
+        mount.binary = ZENITH_BINARY
+        mount.arguments[1] = mirror.url
+        assert (mount.restart().path / "app/file").read_text() == "2"
+    mounts[0].restart()
+    mounts[2].binary = old_binary
+    for mount in (mounts[0], mounts[1].restart(), mounts[2].restart()):
+        assert (mount.path / "app/file").read_text() == "2"
