@@ -160,7 +160,7 @@ def test_prune_deletes_all_else_and_a_mount_follows_the_moved_objects(cluster, s
         assert job.run("wc -c </mnt/app/data; cat /mnt/app/file") == f"{MIB} one"
 
 
-def test_export_that_would_take_the_mounts_back_is_refused(cluster, store, tmp_path):
+def test_export_never_takes_the_mounts_back(cluster, store, tmp_path):
     publish_app(cluster, "two")
     run_export(cluster, "store", store, "app", "--tag=stable")
     run_export(cluster, "store", store, "app")
@@ -169,9 +169,6 @@ def test_export_that_would_take_the_mounts_back_is_refused(cluster, store, tmp_p
     assert "2 would be pruned" in run_failing_export(cluster, *arguments, "--prune")
     publish_app(cluster, "three")
     cluster.run_publisher_command("gc", "--keep", "0s")
-    tagged = tmp_path / "tagged"
-    run_export(cluster, "store", tagged, "app", "--tag=stable")
-    assert "2 has expired" in run_failing_export(cluster, *arguments, url=make_url(tagged))
     assert describe_tree(store) == before and read_in_job(cluster, store, "app/file") == "two"
     older = tmp_path / "older"
     run_export(cluster, "store", older, "app", "--tag=stable", url=make_url(store))

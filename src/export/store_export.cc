@@ -96,22 +96,6 @@ uint64_t GetHighestRevision(const ExportIndex& index) {
   return index.revisions.empty() ? 0 : index.revisions.rbegin()->first;
 }
 
-// Returns the oldest revision above `number` that the source has, or none.
-StatusOr<std::optional<RevisionRecord>> FindNextRevision(const ExportSource& source,
-                                                         uint64_t number) {
-  ZENITH_ASSIGN_OR_RETURN(
-      const RevisionIndex index,
-      RevisionIndex::Open(source.reader(), source.manifest().manifest.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<RevisionRecord> records, index.ListRevisions());
-  for (const RevisionRecord& record : records) {
-    if (record.revision <= number) continue;
-    const Status status = source.FindRevision(std::to_string(record.revision)).status();
-    if (status.ok()) return record;
-    if (!absl::IsNotFound(status)) return status;
-  }
-  return std::nullopt;
-}
-
 // Returns the revisions whose content this export needs, and drops the expired ones from `index`.
 StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source,
                                                       const RevisionRecord& requested,
@@ -144,8 +128,13 @@ StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source
   // Mounts never go back, so a later revision replaces an expired highest one.
   if (GetHighestRevision(index) < shown_number &&
       std::ranges::max(records, {}, &RevisionRecord::revision).revision < shown_number) {
-    ZENITH_ASSIGN_OR_RETURN(const auto next, FindNextRevision(source, shown_number));
-    if (next) records.push_back(*next);
+    ZENITH_ASSIGN_OR_RETURN(
+        const RevisionIndex revision_index,
+        RevisionIndex::Open(source.reader(), source.manifest().manifest.revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto retained, revision_index.ListRevisions());
+    const auto next =
+        std::ranges::upper_bound(retained, shown_number, {}, &RevisionRecord::revision);
+    if (next != retained.end()) records.push_back(*next);
   }
   return records;
 }
