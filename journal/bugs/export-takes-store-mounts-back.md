@@ -8,4 +8,4 @@
 **Fix.** Such an export is refused before it writes. A new store holds the older revision at the cost that `--prune` has anyway, a copy of what it keeps.
 Exporting the newest revision unasked was rejected: a site that moves its tag back would get an unvalidated release.
 
-**Test.** `test_export_that_would_take_the_mounts_back_is_refused`.
+**Test.** `test_export_never_takes_the_mounts_back`. [A later fix](store-mount-goes-backwards.md) replaced the refusal after an expiry.

@@ -1,0 +1,21 @@
+# A mount with `--tag` hides another's cached files
+
+## Found
+
+A model, testing the client, with `tagged_mount_hides_cached_files`.
+
+## Symptom
+
+In an outage, a mount without a tag started on a later revision than it had used, and its cached files gave `EIO`.
+
+## Cause
+
+The tagged mount advanced the shared record, but renews only the catalogs of the revision that it follows.
+
+## Fix
+
+Each mount has [its own records](../mount-records.md).
+
+## Tests
+
+`test_tagged_pilot_leaves_the_files_of_another_readable_in_an_outage`.
