@@ -6,7 +6,6 @@ import random
 import re
 import subprocess
 import urllib.error
-import urllib.request
 
 import pytest
 
@@ -290,30 +289,6 @@ def test_purge_whose_reply_is_lost_reports_an_unknown_outcome(cluster):
         result = run_zenith("purge", relay.url, "app/etc/licence", "--retry-timeout=0",
                             "--key", cluster.publisher_key, expected_exit_code=None)
     assert result.returncode == 3 or "may or may not be committed" in result.stderr
-
-
-@pytest.mark.parametrize("is_stopped", [False, True])
-def test_proxy_erases_a_pack_that_it_fetched_from_a_lagging_replica(cluster, tmp_path, is_stopped):
-    origin, source, pack = publish_secret(cluster, tmp_path)
-    with FaultRelay(origin.port) as relay:
-        replica = cluster.start_replica(upstreams=[relay])
-        replica.wait_for_revision(1)
-        relay.is_cut = True
-        proxy = cluster.start_proxy()
-        purge(cluster, *expire_secret(cluster, source), "--timeout=2m")
-        opener = urllib.request.build_opener()
-        request = urllib.request.Request(f"{replica.url}/{pack.relative_to(origin.directory)}")
-        request.set_proxy(f"127.0.0.1:{proxy.port}", "http")
-        opener.open(request).read()
-        assert list_copies(proxy.directory, SECRET)
-        if is_stopped:
-            wait_until((proxy.directory / "purge-inventories-lagging").exists)
-            proxy.kill()
-        relay.is_cut = False
-        replica.wait_for_revision(origin.get_revision())
-        if is_stopped:
-            proxy.start()
-        wait_until(lambda: not list_copies(proxy.directory, SECRET), "the second erasure")
 
 
 def test_tag_mount_reads_cached_neighbours_of_a_purged_file_in_an_outage(cluster):

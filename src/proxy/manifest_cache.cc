@@ -96,6 +96,7 @@ struct ManifestCache::Upstream {
   std::stop_token stop_token;
   bool has_request = false;
   MonotonicTime last_request_time = GetMonotonicTime();  // Initially the creation time.
+  MonotonicTime follow_time = GetMonotonicTime();        // Of the last FollowUpstream.
   // The highest revision that other upstreams got while this one was unresponsive.
   uint64_t missed_revision = 0;
 
@@ -165,8 +166,10 @@ void ManifestCache::FollowUpstream(const std::string& upstream_url, bool is_conf
   if (!upstream) return;
   upstream->is_configured |= is_configured;
   if (is_configured) upstream->stop_token = std::move(stop_token);
-  if (!upstream->is_configured) followed_urls_.insert(upstream_url);
-  StartPoll(upstream);
+  upstream->follow_time = GetMonotonicTime();
+  const bool is_new = !upstream->is_configured && followed_urls_.size() < kMaxFollowedUpstreams &&
+                      followed_urls_.insert(upstream_url).second;
+  if (is_configured || is_new) StartPoll(upstream);
 }
 
 std::vector<std::string> ManifestCache::ListFollowedUrls() const {
@@ -262,7 +265,8 @@ void ManifestCache::StartFetch(const UpstreamPointer& upstream) {
 
 bool ManifestCache::NeedsPolling(Upstream& upstream) {
   const Duration idle_time = GetMonotonicTime() - upstream.last_request_time;
-  if (idle_time > kFollowingPeriod || absl::IsNotFound(upstream.last_result)) {
+  if (std::min(idle_time, GetMonotonicTime() - upstream.follow_time) > kFollowingPeriod ||
+      absl::IsNotFound(upstream.last_result)) {
     followed_urls_.erase(upstream.url);
   }
   if (upstream.stop_token.stop_requested()) return false;

@@ -190,7 +190,7 @@ void MissCollapser::StartDeferredAttempts(PendingObject& object) {
 std::unique_ptr<ObjectFetch> MissCollapser::StartFetch(const MissRequest& request) {
   const FetchRoute& route = request.route;
   auto callback = std::bind_front(&MissCollapser::VerifyAndStore, this, request.part, route,
-                                  cache_.inventory_count());
+                                  cache_.inventory_count(), GetMonotonicTime());
   if (route.IsSibling()) {
     return std::make_unique<SiblingFetch>(GetLink(route), siblings_, request, std::move(callback));
   }
@@ -277,9 +277,10 @@ bool MissCollapser::IsLoadingStalled() const {
 // The attempt keeps its part of the window until the object is stored, so a slow disk slows the
 // fetches down.
 void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& route,
-                                   uint64_t inventory_count, const std::string& source_url,
+                                   uint64_t inventory_count, MonotonicTime start_time,
+                                   const std::string& source_url,
                                    StatusOr<HttpClientResponse> result) {
-  verification_pool_.Submit([this, part, route, inventory_count, source_url,
+  verification_pool_.Submit([this, part, route, inventory_count, start_time, source_url,
                              result = std::move(result)]() mutable {
     const PartKey key = MakeKey(part);
     const StatusOr<ObjectPart> received = VerifyResult(part, route, source_url, result);
@@ -288,8 +289,14 @@ void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& rou
           [this, key, route, error = received.status()] { FailAttempt(key, route, error); });
       return;
     }
+    const Hash& hash = part.object.hash;
+    const bool is_admitted =
+        route.IsSibling()
+            ? cache_.suspects().AdmitFromSibling(hash, result->headers.Contains(kSuspectHeader))
+            : cache_.suspects().AdmitFromUpstream(hash, source_url, start_time);
     const MissResult stored{
-        .body = cache_.Store(*received, std::move(result->body), inventory_count),
+        .body = is_admitted ? cache_.Store(*received, std::move(result->body), inventory_count)
+                            : HttpBody::FromString(std::move(result->body)),
         .has_crossed_wan = !route.IsSibling() || result->headers.Get(kCacheHeader) == kCacheMiss,
         .upstream_url = route.IsSibling() ? "" : source_url};
     shared_objects_.RecordStore(*received);

@@ -97,7 +97,8 @@ class MissCollapser {
   void StartLoading(const ObjectPart& part, PendingObject& object);
   bool IsLoadingStalled() const;
   void VerifyAndStore(const ObjectPart& part, const FetchRoute& route, uint64_t inventory_count,
-                      const std::string& source_url, StatusOr<HttpClientResponse> result);
+                      MonotonicTime start_time, const std::string& source_url,
+                      StatusOr<HttpClientResponse> result);
   // Answers the waiters of every part that `result`, which is the whole object, holds.
   void DeliverObject(const Hash& hash, const MissResult& result);
   void DeliverPart(const PartKey& key, const MissResult& result);

@@ -118,9 +118,12 @@ void ObjectServer::ExtendForReleasedClient(const HttpRequest& request, MissReque
 void ObjectServer::ServeCachedObject(const Hash& hash, const HttpRequest& request,
                                      const HttpResponder& responder) {
   const ObjectPart part{{hash}, ParseRangeQuery(request)};
-  const auto respond = [responder, is_whole = part.IsWhole()](const std::optional<HttpBody>& body) {
+  const auto respond = [this, hash, responder,
+                        is_whole = part.IsWhole()](const std::optional<HttpBody>& body) {
     if (!body) return responder.Send(MakeTextResponse(404, "the object is not cached"));
-    responder.Send(is_whole ? MakeObjectResponse({}, *body) : MakePartResponse({}, *body));
+    HttpResponse response = is_whole ? MakeObjectResponse({}, *body) : MakePartResponse({}, *body);
+    if (cache_.suspects().IsSuspect(hash)) response.headers.Add(kSuspectHeader, "1");
+    responder.Send(std::move(response));
   };
   const std::optional<HttpBody> body = cache_.Find(part);
   if (body || !cache_.Contains(part)) return respond(body);
@@ -159,6 +162,8 @@ HttpResponse ObjectServer::MakeResponse(const ObjectPart& part, const HttpHeader
   }
   (result.has_crossed_wan ? metrics_.misses : metrics_.hits).Increment();
   response.headers.Add(kCacheHeader, result.has_crossed_wan ? kCacheMiss : kCacheHit);
+  if (request_headers.Contains(kSiblingHeader) && cache_.suspects().IsSuspect(hash))
+    response.headers.Add(kSuspectHeader, "1");
   if (is_hot) response.headers.Add(kHotHeader, "1");
   if (!result.upstream_url.empty()) response.headers.Add(kUpstreamHeader, result.upstream_url);
   return response;

@@ -24,6 +24,7 @@ namespace zenith {
 namespace {
 
 constexpr int kMaxStatusRequests = 64;
+constexpr size_t kMaxRepositoriesHeaderBytes = 32 * kKiB;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
 class SiteProxy final : public Proxy {
@@ -33,7 +34,8 @@ class SiteProxy final : public Proxy {
             std::unique_ptr<HttpClient> object_client, std::unique_ptr<HttpClient> trace_client)
       : directory_(std::move(directory)),
         peer_tracker_(options.peer_threshold),
-        cache_(std::move(disk_cache)),
+        suspects_(options.cache_directory),
+        cache_(std::move(disk_cache), &suspects_),
         client_(std::move(client)),
         object_client_(std::move(object_client)),
         reporter_(options, *client_),
@@ -45,7 +47,8 @@ class SiteProxy final : public Proxy {
         repositories_(options.cache_directory + "/repositories"),
         traces_(options, parts_, fetcher_, shared_objects_, std::move(trace_client),
                 std::bind_front(&SiteReporter::RecordTrace, &reporter_)),
-        purges_(options, &manifests_, &cache_, &purge_record_, client_.get()) {
+        purges_(options, &manifests_, &cache_, &purge_record_, &suspects_, client_.get(),
+                [this](const std::string& url) { FollowIfAllowed(url); }) {
     const bool warms_up = options.warms_up_connections;
     for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});
     directory_->Start(manifests_, *client_,
@@ -54,10 +57,7 @@ class SiteProxy final : public Proxy {
                         traces_.FollowRepository(url, stop_token);
                       });
     for (const std::string& text : repositories_.initial_urls()) {
-      const std::string_view origin = GetUrlOrigin(text);
-      if (directory_->ResolveUrl(origin, text.substr(origin.size())) != text) continue;
-      manifests_.FollowUpstream(text, /*is_configured=*/false);
-      traces_.FollowRepository(text);
+      if (FollowIfAllowed(text)) traces_.FollowRepository(text);
     }
     reporter_.Start({[this] { return manifests_.GetUpstreamStatuses(); },
                      [this] { return traces_.ListPushes(); }});
@@ -103,6 +103,26 @@ class SiteProxy final : public Proxy {
                           {url, GetWarmConnectionCount(object_class), warms_up ? padding_bytes : 0,
                            static_cast<int>(object_class), stop_token});
     }
+  }
+
+  bool FollowIfAllowed(const std::string& url) {
+    const std::string_view origin = GetUrlOrigin(url);
+    if (directory_->ResolveUrl(origin, url.substr(origin.size())) != url) return false;
+    manifests_.FollowUpstream(url, /*is_configured=*/false);
+    return true;
+  }
+
+  HttpResponse MakeSharedObjectResponse(const LogCursor& cursor) const {
+    const SharedObjectPage page = shared_objects_.ReadPage(cursor);
+    HttpResponse response{200, {}, HttpBody::FromString(EncodeSharedObjectPage(page))};
+    if (page.objects.empty()) return response;
+    std::string urls;
+    for (const ManifestCache::UpstreamStatus& status : manifests_.GetUpstreamStatuses()) {
+      if (status.revision && urls.size() + status.url.size() < kMaxRepositoriesHeaderBytes)
+        urls += (urls.empty() ? "" : " ") + status.url;
+    }
+    response.headers.Add(kRepositoriesHeader, urls);
+    return response;
   }
 
   // Every proxy of a site fetches what a new mount needs, so each can replace one that has failed.
@@ -175,9 +195,7 @@ class SiteProxy final : public Proxy {
       const auto get_number = [&](std::string_view name) {
         return ParseUint64(request.GetQueryParameter(name).value_or("")).value_or(0);
       };
-      const LogCursor cursor{get_number("instance"), get_number("after")};
-      return {
-          200, {}, HttpBody::FromString(EncodeSharedObjectPage(shared_objects_.ReadPage(cursor)))};
+      return MakeSharedObjectResponse({get_number("instance"), get_number("after")});
     }
     if (request.path != kStatusUrlPath) {
       return MakeTextResponse(
@@ -191,7 +209,9 @@ class SiteProxy final : public Proxy {
       if (status.revision) {
         upstream["revision"] = *status.revision;
         upstream["repository"] = status.repository_name;
-        upstream["purge_revision"] = purges_.GetCompletedRevision(status.url);
+        const PurgeFollower::CompletedPurge purge = purges_.GetCompletedPurge(status.url);
+        upstream["purge_revision"] = purge.revision;
+        if (purge.revision > 0) upstream["purge_list"] = purge.list.hash.ToHex();
         repository_names.insert(status.repository_name);
       }
       if (!status.last_result.ok()) upstream["error"] = GetMessage(status.last_result);
@@ -207,6 +227,7 @@ class SiteProxy final : public Proxy {
                        {"revision", highest_revision ? nlohmann::json(*highest_revision) : nullptr},
                        {"upstreams", upstreams},
                        {"can_purge", true},
+                       {"suspect_objects", suspects_.ListSuspects().size()},
                        {"prefetch", traces_.DescribePushes()},
                        {"siblings", sibling_follower_.DescribeSiblings()},
                        {"cache_objects", cache.entry_count},
@@ -257,6 +278,7 @@ class SiteProxy final : public Proxy {
   const std::shared_ptr<ReplicaDirectory> directory_;
   PeerTracker peer_tracker_;
   std::atomic<int> status_request_count_{0};
+  SuspectObjects suspects_;
   ProxyCache cache_;
   PartCache parts_{cache_};
   const std::unique_ptr<HttpClient> client_;
@@ -270,7 +292,9 @@ class SiteProxy final : public Proxy {
   MissCollapser misses_{&parts_, object_client_.get(), &siblings_, &shared_objects_, &manifests_};
   PartFetcher fetcher_;
   ObjectServer objects_;
-  SiblingFollower sibling_follower_{siblings_, shared_objects_, parts_, fetcher_, *client_};
+  SiblingFollower sibling_follower_{
+      siblings_, shared_objects_, parts_,
+      fetcher_,  *client_,        [this](const std::string& url) { FollowIfAllowed(url); }};
   RepositoryList repositories_;
   SiteTraces traces_;
   PurgeFollower purges_;

@@ -51,11 +51,15 @@ Status ProxyCache::SetPurgedPacks(std::span<const Hash> packs) {
 
 Status ProxyCache::ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory) {
   ++inventory_count_;
-  return EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); });
+  ZENITH_RETURN_IF_ERROR(EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); }));
+  ++applied_inventory_count_;
+  return OkStatus();
 }
 
 Status ProxyCache::EraseIf(const std::function<bool(HashPrefix)>& should_erase) {
-  memory_.Trim(0);
+  for (const Hash& hash : memory_.ListKeys()) {
+    if (should_erase(GetHashPrefix(hash))) memory_.Erase(hash);
+  }
   MutexLock lock(mutex_);
   const uint64_t end_id = next_write_id_;
   while (!running_write_ids_.empty() && *running_write_ids_.begin() < end_id)
@@ -70,8 +74,9 @@ Status ProxyCache::PutUnlessPurged(const Hash& hash, std::string_view bytes,
   const uint64_t write_id = next_write_id_++;
   running_write_ids_.insert(write_id);
   lock.unlock();
+  Status status = suspects_.Save(GetHashPrefix(hash));
   // A purge may have begun since Store.
-  Status status = MayBePurged(hash, inventory_count) ? OkStatus() : disk_->Put(hash, bytes);
+  if (status.ok() && !MayBePurged(hash, inventory_count)) status = disk_->Put(hash, bytes);
   lock.lock();
   running_write_ids_.erase(write_id);
   write_end_condition_.notify_all();
@@ -79,6 +84,7 @@ Status ProxyCache::PutUnlessPurged(const Hash& hash, std::string_view bytes,
 }
 
 bool ProxyCache::MayBePurged(const Hash& hash, uint64_t inventory_count) {
+  if (suspects_.IsRejected(GetHashPrefix(hash))) return true;
   const MutexLock lock(mutex_);
   return inventory_count != inventory_count_ || purged_packs_.contains(GetHashPrefix(hash));
 }

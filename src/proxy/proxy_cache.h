@@ -17,6 +17,7 @@
 #include "base/text.h"
 #include "base/thread_pool.h"
 #include "http/message.h"
+#include "proxy/suspect_objects.h"
 #include "store/disk_cache.h"
 #include "store/disk_cache_checker.h"
 
@@ -26,7 +27,11 @@ namespace zenith {
 // hung disk would turn every range request into a WAN fetch of the whole pack. Thread-safe.
 class ProxyCache {
  public:
-  explicit ProxyCache(std::unique_ptr<DiskCache> disk) : disk_(std::move(disk)) {}
+  // `suspects` must outlive this object.
+  ProxyCache(std::unique_ptr<DiskCache> disk, SuspectObjects* suspects)
+      : disk_(std::move(disk)), suspects_(*suspects) {}
+
+  SuspectObjects& suspects() { return suspects_; }
 
   // Never blocks. May miss an object that Load would return. Only `range` of the result is sure to
   // be readable without waiting for the disk.
@@ -39,7 +44,8 @@ class ProxyCache {
   std::optional<HttpBody> Load(const Hash& hash);
 
   // `bytes` must pass PartCache::IsEntryIntact. Keeps nothing if `inventory_count`, read before
-  // their fetch began, is out of date. Waits for the disk only while that completes writes.
+  // their fetch began, is out of date. SuspectObjects must have admitted the object. Waits for the
+  // disk only while that completes writes.
   HttpBody Store(const Hash& hash, std::string bytes, uint64_t inventory_count);
 
   // Makes the next Store of `hash` replace the entry.
@@ -54,9 +60,13 @@ class ProxyCache {
 
   // Erases `packs`, and stores none of them until the next call. Waits for the disk.
   Status SetPurgedPacks(std::span<const Hash> packs);
-  // Erases the objects that `inventory` lacks, and all in memory. Waits for the disk.
+  // Erases the objects that `inventory` lacks. Waits for the disk.
   Status ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory);
+  // First waits for the writes that have passed MayBePurged, and then for the disk.
+  Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
+  // The calls of ApplyInventory that have begun, and those that have succeeded.
   uint64_t inventory_count() const { return inventory_count_; }
+  uint64_t applied_inventory_count() const { return applied_inventory_count_; }
 
   DiskCacheStatistics GetStatistics() const { return disk_->GetStatistics(); }
   CacheCheckProgress RequestCheck() const { return checker_.RequestCheck(); }
@@ -67,16 +77,16 @@ class ProxyCache {
   // Returns kDeadlineExceeded if the disk is stalled. The write may then still succeed later.
   Status WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count);
   Status PutUnlessPurged(const Hash& hash, std::string_view bytes, uint64_t inventory_count);
-  // First waits for the writes that have passed MayBePurged.
-  Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
   // Returns from when on the disk counts as stalled unless it completes a write.
   MonotonicTime GetStallDeadline();
   bool MayBePurged(const Hash& hash, uint64_t inventory_count);
 
   const std::unique_ptr<DiskCache> disk_;
+  SuspectObjects& suspects_;
   mutable DiskCacheChecker checker_{*disk_};
   std::atomic<uint64_t> memory_only_count_ = 0;
-  std::atomic<uint64_t> inventory_count_ = 0;  // The calls of ApplyInventory.
+  std::atomic<uint64_t> inventory_count_ = 0;
+  std::atomic<uint64_t> applied_inventory_count_ = 0;
   LogThrottle log_throttle_;
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/testing/status_matchers.h"
+#include "base/testing/temporary_directory.h"
 
 namespace zenith {
 namespace {
@@ -39,7 +40,9 @@ class SlowDiskCache final : public DiskCache {
 TEST(ProxyCacheTest, APurgeErasesOnlyAfterTheWritesInProgressHaveEnded) {
   auto owned_disk = std::make_unique<SlowDiskCache>();
   SlowDiskCache& disk = *owned_disk;
-  ProxyCache cache(std::move(owned_disk));
+  const TemporaryDirectory directory;
+  SuspectObjects suspects(directory.path());
+  ProxyCache cache(std::move(owned_disk), &suspects);
   const std::jthread writer([&] { cache.Store(ComputeHash("pack"), "pack", 0); });
   disk.is_writing.get_future().wait();
   EXPECT_TRUE(cache.ApplyInventory({}).ok());

@@ -1,63 +1,69 @@
 #include "proxy/purge_record.h"
 
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 
 #include "base/file_system.h"
-#include "base/hash.h"
 #include "base/text.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kMaxRecordBytes = kMiB;
-// Bounds a request header. An omitted upstream only makes the requirement stricter.
-constexpr size_t kMaxRequirementBytes = 4 * kKiB;
-
-std::string HashUrl(const std::string& url) { return std::to_string(ComputeHash(url).GetPrefix()); }
 
 }  // namespace
 
 PurgeRecord::PurgeRecord(const std::string& cache_directory)
     : inventory_file_{cache_directory + "/purge-inventories"},
-      lagging_file_{inventory_file_.path + "-lagging"} {
-  for (StoredText* file : {&inventory_file_, &lagging_file_}) {
-    file->text = ReadFile(GetRealFileSystem(), file->path, kMaxRecordBytes).value_or("");
+      revision_file_{cache_directory + "/purge-revisions"} {
+  FileSystem& file_system = GetRealFileSystem();
+  for (StoredText* file : {&inventory_file_, &revision_file_}) {
+    file->text = ReadFile(file_system, file->path, kMaxRecordBytes).value_or("");
   }
-  applied_inventory_ids_ = inventory_file_.text;
-  for (const std::string_view url : SplitText(lagging_file_.text, '\n')) {
-    if (!url.empty()) lagging_urls_.emplace(url);
+  // Up to 0.5.0, this file named the upstreams whose deliveries still had to be erased.
+  const std::string lagging_path = inventory_file_.path + "-lagging";
+  if (ReadFile(file_system, lagging_path, kMaxRecordBytes).value_or("").empty()) {
+    applied_inventory_ids_ = inventory_file_.text;
+  } else if (WriteFileDurably(file_system, inventory_file_.path, "").ok()) {
+    inventory_file_.text.clear();
+    file_system.RemoveFile(lagging_path).IgnoreError();
+  }
+  for (const std::string_view line : SplitText(revision_file_.text, '\n')) {
+    const size_t separator = line.find(' ');
+    const StatusOr<Hash> repository_id = Hash::FromHex(line.substr(0, separator));
+    const std::optional<uint64_t> revision = ParseUint64(line.substr(separator + 1));
+    if (repository_id.ok() && revision) purge_revisions_[*repository_id] = *revision;
   }
 }
 
-void PurgeRecord::AddLaggingUpstream(const std::string& url) {
+bool PurgeRecord::HasPurge() const {
   const MutexLock lock(mutex_);
-  lagging_urls_.insert(url);
+  return !purge_revisions_.empty() || !applied_inventory_ids_.empty();
 }
 
-bool PurgeRecord::NeedsInventory(const std::string& inventory_id,
-                                 const std::string& upstream_url) const {
+uint64_t PurgeRecord::GetPurgeRevision(const Hash& repository_id) const {
   const MutexLock lock(mutex_);
-  return !inventory_id.empty() && (applied_inventory_ids_.find(inventory_id) == std::string::npos ||
-                                   lagging_urls_.contains(upstream_url));
+  const auto found = purge_revisions_.find(repository_id);
+  return found == purge_revisions_.end() ? 0 : found->second;
 }
 
-void PurgeRecord::BeginInventory(const std::string& inventory_id, const std::string& upstream_url) {
+void PurgeRecord::SetPurgeRevision(const Hash& repository_id, uint64_t revision) {
+  const MutexLock lock(mutex_);
+  purge_revisions_[repository_id] = std::max(purge_revisions_[repository_id], revision);
+}
+
+bool PurgeRecord::NeedsInventory(const std::string& inventory_id) const {
+  return !MeetsRequirement(inventory_id);
+}
+
+void PurgeRecord::BeginInventory(const std::string& inventory_id) {
   const MutexLock lock(mutex_);
   current_inventory_id_ = inventory_id;
-  current_upstream_url_ = upstream_url;
 }
 
-void PurgeRecord::FinishPurge(const std::string& inventory_id, const std::string& upstream_url) {
+void PurgeRecord::FinishInventory() {
   const MutexLock lock(mutex_);
-  if (applied_inventory_ids_.find(inventory_id) == std::string::npos) {
-    applied_inventory_ids_.insert(0, inventory_id + "\n");
-    applied_inventory_ids_.resize(std::min<size_t>(applied_inventory_ids_.size(), kMaxRecordBytes));
-  }
-  lagging_urls_.erase(upstream_url);
-  current_inventory_id_.clear();
-  current_upstream_url_.clear();
+  applied_inventory_ids_.insert(0, std::exchange(current_inventory_id_, "") + "\n");
+  applied_inventory_ids_.resize(std::min<size_t>(applied_inventory_ids_.size(), kMaxRecordBytes));
 }
 
 void PurgeRecord::Save() {
@@ -65,38 +71,30 @@ void PurgeRecord::Save() {
     if (text != file.text && WriteFileDurably(GetRealFileSystem(), file.path, text).ok()) {
       file.text = text;
     }
+    return text == file.text;
   };
   MutexLock lock(mutex_);
   const std::string inventory_ids = applied_inventory_ids_;
-  const std::string lagging_urls = absl::StrJoin(lagging_urls_, "\n");
+  std::string revisions;
+  for (const auto& [repository_id, revision] : purge_revisions_) {
+    revisions += fmt::format("{} {}\n", repository_id.ToHex(), revision);
+  }
   lock.unlock();
-  write_file(lagging_file_, lagging_urls);
-  write_file(inventory_file_, inventory_ids);
+  if (write_file(revision_file_, revisions)) write_file(inventory_file_, inventory_ids);
 }
 
 std::string PurgeRecord::GetRequirement() const {
   const MutexLock lock(mutex_);
-  std::string requirement =
-      !current_inventory_id_.empty()
-          ? current_inventory_id_
-          : applied_inventory_ids_.substr(0, applied_inventory_ids_.find('\n'));
-  if (requirement.empty()) return "";
-  for (const std::string& url : lagging_urls_) {
-    if (url != current_upstream_url_ && requirement.size() < kMaxRequirementBytes) {
-      requirement += " " + HashUrl(url);
-    }
-  }
-  return requirement;
+  return !current_inventory_id_.empty()
+             ? current_inventory_id_
+             : applied_inventory_ids_.substr(0, applied_inventory_ids_.find('\n'));
 }
 
+// A sibling of 0.5.0 adds further fields.
 bool PurgeRecord::MeetsRequirement(std::string_view requirement) const {
-  if (requirement.empty()) return true;
-  const auto fields = SplitText(requirement, ' ');
   const MutexLock lock(mutex_);
-  return applied_inventory_ids_.find(*fields.begin()) != std::string::npos &&
-         std::ranges::all_of(lagging_urls_, [&](const std::string& url) {
-           return std::ranges::count(fields, HashUrl(url)) > 0;
-         });
+  return applied_inventory_ids_.find(requirement.substr(0, requirement.find(' '))) !=
+         std::string::npos;
 }
 
 }  // namespace zenith

@@ -1,10 +1,11 @@
 // Which purge inventories a proxy has applied to its cache.
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 #include <string_view>
 
+#include "base/hash.h"
 #include "base/mutex.h"
 
 namespace zenith {
@@ -17,21 +18,22 @@ class PurgeRecord {
   // Reads the record in `cache_directory`. Without one, the proxy only repeats the work.
   explicit PurgeRecord(const std::string& cache_directory);
 
-  // A lagging upstream can still deliver purged packs, so the inventory is applied again once that
-  // upstream has deleted them.
-  void AddLaggingUpstream(const std::string& url);
-  bool NeedsInventory(const std::string& inventory_id, const std::string& upstream_url) const;
-  // Call before the cache is changed.
-  void BeginInventory(const std::string& inventory_id, const std::string& upstream_url);
-  // `inventory_id` is empty if the upstream has none.
-  void FinishPurge(const std::string& inventory_id, const std::string& upstream_url);
+  bool HasPurge() const;
+  // Returns the first revision of the repository that is known to have its latest purge, or 0.
+  uint64_t GetPurgeRevision(const Hash& repository_id) const;
+  // Does nothing if a higher revision is recorded.
+  void SetPurgeRevision(const Hash& repository_id, uint64_t revision);
+
+  bool NeedsInventory(const std::string& inventory_id) const;
+  // Call these before and after the cache is changed.
+  void BeginInventory(const std::string& inventory_id);
+  void FinishInventory();
   // Writes what has changed. Waits for the disk.
   void Save();
 
-  // Returns the latest inventory's ID and the hashes of the lagging upstreams' URLs, separated by
-  // spaces. Empty if there is no inventory.
+  // Returns the latest inventory's ID. Empty if there is no inventory.
   std::string GetRequirement() const;
-  // True if that inventory is applied here, and no other upstream is lagging.
+  // True if that inventory is applied here.
   bool MeetsRequirement(std::string_view requirement) const;
 
  private:
@@ -41,14 +43,13 @@ class PurgeRecord {
   };
 
   StoredText inventory_file_;
-  StoredText lagging_file_;
+  StoredText revision_file_;
 
   mutable Mutex mutex_;
   std::string applied_inventory_ids_ ABSL_GUARDED_BY(mutex_);  // One per line, the latest first.
-  std::set<std::string> lagging_urls_ ABSL_GUARDED_BY(mutex_);
-  // Between BeginInventory and FinishPurge.
+  std::map<Hash, uint64_t> purge_revisions_ ABSL_GUARDED_BY(mutex_);
+  // Between BeginInventory and FinishInventory.
   std::string current_inventory_id_ ABSL_GUARDED_BY(mutex_);
-  std::string current_upstream_url_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

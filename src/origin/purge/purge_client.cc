@@ -87,14 +87,42 @@ bool CanPurge(const nlohmann::json& status) {
   return status.contains("purge_revision") || status.contains("can_purge");
 }
 
+// The hash of the purge list, by Manifest::purge_revision. Names and numbers alone may also be
+// those of another repository, or of a purge that the origin has lost.
+using PurgeLists = std::map<uint64_t, std::string>;
+
+std::optional<Manifest> FindManifest(const nlohmann::json& status) {
+  const auto found = status.find("manifest");
+  if (found == status.end() || !found->is_string()) return std::nullopt;
+  StatusOr<Manifest> manifest = DecodeManifest(found->get<std::string>());
+  return manifest.ok() ? std::optional(*std::move(manifest)) : std::nullopt;
+}
+
+// Adds the purge in the manifest of the origin's `status`, if it is later than those of `lists`.
+void AddLaterPurge(const nlohmann::json& status, PurgeLists& lists) {
+  const std::optional<Manifest> manifest = FindManifest(status);
+  if (manifest && manifest->purge_revision > lists.begin()->first) {
+    lists[manifest->purge_revision] = manifest->purge_list.hash.ToHex();
+  }
+}
+
 // A proxy reports a purge for each of its upstreams, and any one of them suffices.
-std::string FindProblem(const nlohmann::json& status, const Manifest& manifest) {
+std::string FindProblem(const nlohmann::json& status, const std::string& repository_name,
+                        const PurgeLists& lists) {
   if (status.contains("error")) return "no answer: " + SerializeJson(status["error"]);
   if (!CanPurge(status)) return "its software cannot purge";
   const auto has_purged = [&](const nlohmann::json& value) {
-    return value.contains("repository") && value["repository"] == manifest.repository_name &&
-           value.contains("purge_revision") && value["purge_revision"].is_number_unsigned() &&
-           value["purge_revision"] >= manifest.purge_revision;
+    if (!value.contains("repository") || value["repository"] != repository_name ||
+        !value.contains("purge_revision") || !value["purge_revision"].is_number_unsigned()) {
+      return false;
+    }
+    const auto list = lists.find(value["purge_revision"].get<uint64_t>());
+    if (list == lists.end()) return false;
+    if (const std::optional<Manifest> manifest = FindManifest(value)) {
+      return manifest->purge_list.hash.ToHex() == list->second;
+    }
+    // A proxy up to 0.5.0 names no list.
+    return !value.contains("purge_list") || value["purge_list"] == list->second;
   };
   const bool is_complete =
       has_purged(status) ||
@@ -163,14 +191,19 @@ StatusOr<PurgeProgress> WaitForPurge(const OriginClientOptions& options, OriginC
       if (std::ranges::count(urls, url) == 0) urls.push_back(std::move(url));
     }
   }
+  PurgeLists lists = {{manifest.purge_revision, manifest.purge_list.hash.ToHex()}};
   bool is_pending = false;
   do {
     ZENITH_ASSIGN_OR_RETURN(const auto statuses, FetchServerStatuses(urls, kStatusTimeout));
     progress.servers.clear();
     is_pending = false;
     for (size_t index = 0; index < urls.size(); ++index) {
+      if (urls[index] == origin_url) AddLaterPurge(statuses[index], lists);
+    }
+    for (size_t index = 0; index < urls.size(); ++index) {
       const nlohmann::json& server = statuses[index];
-      progress.servers.push_back({urls[index], FindProblem(server, manifest)});
+      progress.servers.push_back(
+          {urls[index], FindProblem(server, manifest.repository_name, lists)});
       is_pending |= !progress.servers.back().problem.empty() &&
                     (server.contains("error") || CanPurge(server));
     }

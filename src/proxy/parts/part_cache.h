@@ -38,6 +38,8 @@ class PartCache {
   HttpBody Store(const ObjectPart& part, std::string bytes, uint64_t inventory_count);
 
   uint64_t inventory_count() const { return entries_.inventory_count(); }
+  uint64_t applied_inventory_count() const { return entries_.applied_inventory_count(); }
+  SuspectObjects& suspects() { return entries_.suspects(); }
 
  private:
   struct Entry {

@@ -38,7 +38,8 @@ class PartCacheTest : public testing::Test {
     entries_.emplace(DiskCache::Open({.directory = directory_.GetPath("cache"),
                                       .max_bytes = max_bytes,
                                       .is_intact = PartCache::IsEntryIntact})
-                         .value());
+                         .value(),
+                     &suspects_);
     cache_.emplace(*entries_);
   }
 
@@ -69,6 +70,7 @@ class PartCacheTest : public testing::Test {
   const TemporaryDirectory directory_;
   const std::string content_ = GenerateRandomBytes(2000);
   const ObjectRef pack_ = MakeObjectRef(content_);
+  SuspectObjects suspects_{directory_.GetPath("cache")};
   std::optional<ProxyCache> entries_;
   std::optional<PartCache> cache_;
 };

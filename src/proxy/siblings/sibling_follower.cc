@@ -10,14 +10,24 @@ namespace zenith {
 using namespace proxy_tuning;
 
 SiblingFollower::SiblingFollower(SiblingSet& siblings, SharedObjectLog& log, const PartCache& cache,
-                                 PartFetcher& fetcher, HttpClient& client)
-    : siblings_(siblings), log_(log), cache_(cache), fetcher_(fetcher), client_(client) {
+                                 PartFetcher& fetcher, HttpClient& client,
+                                 std::function<void(const std::string& url)> follow_upstream)
+    : siblings_(siblings),
+      log_(log),
+      cache_(cache),
+      fetcher_(fetcher),
+      client_(client),
+      follow_upstream_(std::move(follow_upstream)) {
   for (const std::string& url : siblings.urls()) followers_.emplace_back().url = url;
   for (Follower& follower : followers_) Poll(follower);
 }
 
 void SiblingFollower::Poll(Follower& follower) {
   MutexLock lock(mutex_);
+  // An inventory also erases the copies that are newer than its purge.
+  const uint64_t inventory_count = cache_.applied_inventory_count();
+  if (std::exchange(follower.applied_inventory_count, inventory_count) != inventory_count)
+    follower.cursor = {};
   const std::string url = fmt::format("{}{}?instance={}&after={}", follower.url, kSiblingUrlPath,
                                       follower.cursor.instance_id, follower.cursor.entry_number);
   lock.unlock();
@@ -29,6 +39,12 @@ void SiblingFollower::Poll(Follower& follower) {
                 [this, &follower](const StatusOr<HttpClientResponse>& response) {
                   if (absl::IsCancelled(response.status())) return;
                   const Status status = CheckUpstreamResult(follower.url, response);
+                  if (status.ok()) {
+                    const auto urls = response->headers.Get(kRepositoriesHeader).value_or("");
+                    for (const std::string_view upstream_url : SplitText(urls, ' ')) {
+                      if (!upstream_url.empty()) follow_upstream_(std::string(upstream_url));
+                    }
+                  }
                   HandlePage(follower,
                              status.ok() ? DecodeSharedObjectPage(response->body) : status);
                 });

@@ -14,8 +14,10 @@ namespace zenith {
 // `fetcher`, before destroying it.
 class SiblingFollower {
  public:
+  // `follow_upstream` receives the upstreams of a sibling before its objects are copied.
   SiblingFollower(SiblingSet& siblings, SharedObjectLog& log, const PartCache& cache,
-                  PartFetcher& fetcher, HttpClient& client);
+                  PartFetcher& fetcher, HttpClient& client,
+                  std::function<void(const std::string& url)> follow_upstream);
 
   // Returns the "siblings" member of the proxy's status.
   nlohmann::json DescribeSiblings() const;
@@ -24,6 +26,7 @@ class SiblingFollower {
   struct Follower {
     std::string url;
     LogCursor cursor;
+    uint64_t applied_inventory_count = 0;  // Of the cache, when `cursor` was last reset.
     Status last_result = UnavailableError("it has not responded yet");
     std::deque<ObjectPart> queued_parts;  // About two pages at most.
     size_t running_copy_count = 0;
@@ -41,6 +44,7 @@ class SiblingFollower {
   const PartCache& cache_;
   PartFetcher& fetcher_;
   HttpClient& client_;
+  const std::function<void(const std::string& url)> follow_upstream_;
 
   mutable Mutex mutex_;  // Guards the elements of `followers_`, except for their `url`.
   std::list<Follower> followers_;

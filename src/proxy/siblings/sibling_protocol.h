@@ -14,6 +14,11 @@ namespace zenith {
 inline constexpr std::string_view kSiblingHeader = "Zenith-Sibling";
 // On the same requests: PurgeRecord::GetRequirement of the sender.
 inline constexpr std::string_view kPurgeRequirementHeader = "Zenith-Purges";
+// "1" on a response with an object that the recipient must not store. See SuspectObjects.
+inline constexpr std::string_view kSuspectHeader = "Zenith-Suspect";
+// On a SharedObjectPage with objects: the sender's upstreams, separated by spaces. The recipient
+// follows them too, or it would never learn of a purge of its copies.
+inline constexpr std::string_view kRepositoriesHeader = "Zenith-Repositories";
 
 // GET with the query "instance=ID&after=NUMBER" returns a SharedObjectPage. Below this path, an
 // path of an object or of a part returns that only if it is cached.

@@ -34,7 +34,9 @@ class SharedObjectLogTest : public testing::Test {
   }
 
   const TemporaryDirectory directory_;
-  ProxyCache cache_{DiskCache::Open({.directory = directory_.GetPath("cache")}).value()};
+  SuspectObjects suspects_{directory_.GetPath("cache")};
+  ProxyCache cache_{DiskCache::Open({.directory = directory_.GetPath("cache")}).value(),
+                    &suspects_};
   PartCache parts_{cache_};
   SharedObjectLog log_{parts_, /*max_bytes=*/10};
 };
@@ -100,19 +102,24 @@ TEST(PurgeRecordTest, ASiblingMeetsTheRequirementOnlyIfItHasPurgedAsFar) {
   const TemporaryDirectory directory;
   PurgeRecord requester(directory.GetPath("requester"));
   PurgeRecord sibling(directory.GetPath("sibling"));
-  const auto apply_inventory = [&](const std::string& upstream_url) {
-    for (PurgeRecord* record : {&requester, &sibling}) {
-      record->BeginInventory("inventory", upstream_url);
-      EXPECT_FALSE(sibling.MeetsRequirement(requester.GetRequirement()));
-      record->FinishPurge("inventory", upstream_url);
-    }
-    EXPECT_TRUE(sibling.MeetsRequirement(requester.GetRequirement()));
-  };
   EXPECT_TRUE(sibling.MeetsRequirement(requester.GetRequirement()));
-  apply_inventory("current");
-  for (PurgeRecord* record : {&requester, &sibling}) record->AddLaggingUpstream("lagging");
+  for (PurgeRecord* record : {&requester, &sibling}) {
+    record->BeginInventory("inventory");
+    EXPECT_FALSE(sibling.MeetsRequirement(requester.GetRequirement()));
+    record->FinishInventory();
+  }
   EXPECT_TRUE(sibling.MeetsRequirement(requester.GetRequirement()));
-  apply_inventory("lagging");
+  EXPECT_TRUE(sibling.MeetsRequirement("inventory 1234"));
+}
+
+TEST(PurgeRecordTest, AnInventoryIsAppliedAgainIfAnEarlierVersionAwaitedAnUpstream) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath("purge-inventories");
+  ASSERT_OK(WriteFileDurably(GetRealFileSystem(), path, "inventory\n"));
+  EXPECT_FALSE(PurgeRecord(directory.path()).NeedsInventory("inventory"));
+  ASSERT_OK(WriteFileDurably(GetRealFileSystem(), path + "-lagging", "http://mirror"));
+  for (int start = 0; start < 2; ++start)
+    EXPECT_TRUE(PurgeRecord(directory.path()).NeedsInventory("inventory"));
 }
 
 // `proxy_` has one sibling: the real proxy `sibling_`, or `second_`.

@@ -1,0 +1,169 @@
+"""A proxy that reports a purge has no copy, whatever its upstreams and siblings deliver."""
+
+import contextlib
+import random
+import shutil
+import types
+import urllib.request
+
+import pytest
+
+from harness import wait_until, write_tree
+from harness.cluster import Cluster
+from harness.fault_relay import FaultRelay
+from harness.replication import EXIT_UNCONFIRMED
+from harness.repositories import find_largest_object, get_status
+from harness.siblings import link_siblings
+from harness.static_server import serve_directory
+from harness.stored_copies import list_copies
+from test_purge import RELEASE, SECRET, assert_no_copies, purge
+from test_purge_remnants import expire_secret, publish_secret
+
+LATER_CONTENT = random.Random(3).randbytes(300_000)
+
+
+def fetch_through(proxy, url, headers=None):
+    request = urllib.request.Request(url, headers=headers or {})
+    request.set_proxy(f"127.0.0.1:{proxy.port}", "http")
+    return urllib.request.build_opener().open(request, timeout=120).read()
+
+
+def wait_for_upstreams(proxy):
+    wait_until(lambda: all(item.get("purge_revision") for item in get_status(proxy)["upstreams"]),
+               "the purge of every upstream")
+
+
+@pytest.fixture
+def site(cluster, tmp_path):
+    """A mirror that is cut off from the origin, and has a pack that the origin has collected."""
+    origin, source, pack = publish_secret(cluster, tmp_path)
+    with FaultRelay(origin.port) as relay, FaultRelay(origin.port) as proxy_relay:
+        mirror = cluster.start_replica(upstreams=[relay])
+        mirror.wait_for_revision(1)
+        relay.is_cut = True
+
+        def reconnect_mirror():
+            relay.is_cut = False
+            mirror.wait_for_revision(origin.get_revision())
+
+        yield types.SimpleNamespace(
+            mirror=mirror, proxy_relay=proxy_relay, reconnect_mirror=reconnect_mirror,
+            start_proxy=lambda: cluster.start_proxy(allowed=[proxy_relay, mirror]),
+            purge=lambda: purge(cluster, *expire_secret(cluster, source), "--timeout=2m"),
+            pack_url=f"{mirror.url}/{pack.relative_to(origin.directory)}")
+
+
+@pytest.mark.parametrize("proxy_count", [1, 2])
+def test_pack_from_a_lagging_mirror_is_erased_while_that_still_lags(cluster, site, proxy_count):
+    proxies = [site.start_proxy() for _ in range(proxy_count)]
+    if proxy_count > 1:
+        link_siblings(proxies)
+    site.purge()
+    for proxy in proxies:
+        fetch_through(proxy, site.pack_url)
+    purge(cluster, "--timeout=2m")
+    assert_no_copies(proxies, SECRET)
+
+
+@pytest.mark.parametrize("is_proxy_killed", [False, True])
+@pytest.mark.parametrize("has_manifest", [False, True])
+def test_purge_is_not_reported_while_no_upstream_can_deny_a_pack(
+        cluster, site, has_manifest, is_proxy_killed):
+    if not has_manifest:
+        site.mirror.restart()
+    proxy = site.start_proxy()
+    site.purge()
+    site.proxy_relay.is_cut = True
+    fetch_through(proxy, site.pack_url)
+    wait_until(lambda: list_copies(proxy.directory, SECRET), "the cached pack")
+    if is_proxy_killed:
+        proxy.kill()
+        proxy.start()
+    purge(cluster, "--timeout=1s", expected_exit_code=EXIT_UNCONFIRMED)
+    site.reconnect_mirror()
+    purge(cluster, "--timeout=2m")
+    assert_no_copies([proxy], SECRET)
+
+
+def test_restarted_proxy_knows_that_a_mirror_lags(cluster, site):
+    proxy = site.start_proxy()
+    site.purge()
+    site.proxy_relay.is_cut = True
+    proxy.restart()
+    wait_until(lambda: get_status(proxy)["revision"], "the mirror's manifest")
+    fetch_through(proxy, site.pack_url)
+    site.proxy_relay.is_cut = False
+    purge(cluster, "--timeout=2m")
+    assert_no_copies([proxy], SECRET)
+
+
+def publish_later_pack(cluster):
+    """Returns the path of the new pack below a base URL."""
+    source = write_tree(cluster.directory / "later", {"file": LATER_CONTENT})
+    cluster.run_publisher_command("publish", source, "--path=later")
+    return find_largest_object(cluster.origin).relative_to(cluster.origin.directory)
+
+
+def test_mirror_that_catches_up_costs_no_later_release(cluster, site):
+    proxy = site.start_proxy()
+    site.purge()
+    fetch_through(proxy, f"{site.proxy_relay.url}/{publish_later_pack(cluster)}")
+    fetch_through(proxy, site.pack_url)
+    wait_until(lambda: list_copies(proxy.directory, LATER_CONTENT[:64]), "the cached pack")
+    site.reconnect_mirror()
+    wait_for_upstreams(proxy)
+    assert list_copies(proxy.directory, LATER_CONTENT[:64])
+
+
+def share_pack(proxies, url, marker):
+    """Two workers use a pack, so both of `proxies` keep it."""
+    def is_shared():
+        for worker_id in (1, 2):
+            fetch_through(proxies[0], url, {"Zenith-Fetch": f"worker={worker_id}"})
+        return all(list_copies(proxy.directory, marker) for proxy in proxies)
+
+    wait_until(is_shared, "two copies")
+
+
+def empty_proxy(proxy):
+    proxy.stop()
+    shutil.rmtree(proxy.directory)
+    proxy.start()
+
+
+def test_emptied_proxy_fills_from_its_sibling_after_an_earlier_purge(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    proxies = link_siblings([cluster.start_proxy() for _ in range(2)])
+    purge(cluster, "app/etc/licence", "--timeout=2m")
+    share_pack(proxies, f"{origin.url}/{publish_later_pack(cluster)}", LATER_CONTENT[:64])
+    empty_proxy(proxies[1])
+    wait_for_upstreams(proxies[1])
+    wait_until(lambda: list_copies(proxies[1].directory, LATER_CONTENT[:64]), "the copy")
+
+
+def test_emptied_proxy_purges_a_repository_that_only_its_sibling_was_asked_for(cluster, tmp_path):
+    origin, _, pack = publish_secret(cluster, tmp_path)
+    with serve_directory(origin.directory.parent) as url:
+        base_url = url + origin.directory.name
+        proxies = link_siblings([cluster.start_proxy(allowed=[url]) for _ in range(2)])
+        fetch_through(proxies[0], f"{base_url}/manifest")
+        share_pack(proxies, f"{base_url}/{pack.relative_to(origin.directory)}", SECRET)
+        empty_proxy(proxies[1])
+        wait_until(lambda: list_copies(proxies[1].directory, SECRET), "the copy")
+        purge(cluster, "app/etc/licence", "--timeout=1m")
+    assert_no_copies(proxies, SECRET)
+
+
+def test_purge_of_another_repository_with_the_same_name_is_not_reported(cluster, tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "staging")) as staging:
+        for repository in (cluster, staging):
+            repository.start_origin()
+            repository.publish(RELEASE, "app")
+        proxy = cluster.start_proxy(allowed=[staging.origin])
+        revision = purge(staging, "app/etc/licence", "--server", proxy.url,
+                         "--timeout=2m")["purge_revision"]
+        report = purge(cluster, "app/etc/licence", "--server", staging.origin.url, "--timeout=3s",
+                       expected_exit_code=EXIT_UNCONFIRMED)
+    assert report["purge_revision"] == revision
+    assert [server["purged"] for server in report["servers"][1:]] == [False, False]
