@@ -206,7 +206,7 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
   ZENITH_RETURN_IF_ERROR(dependencies_.committer.CheckNoQuickPurgeSince(session.start_revision));
   const Status purge_conflict = CheckNoPurgeSince(session.start_revision, head->manifest);
   for (const UploadObject& object : objects) {
-    if (IsPackPurged(reader_, head->manifest, object.ref.hash).value_or(false)) {
+    if (IsPackPurged(reader_, head->manifest, object.ref.hash).value_or(true)) {
       ZENITH_RETURN_IF_ERROR(purge_conflict);
       dependencies_.repository.RequestPurgeSweep();
     }

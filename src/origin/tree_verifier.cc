@@ -76,7 +76,7 @@ TreeVerifier::~TreeVerifier() {
   // A commit removes its packs from the purge list, so a listed pack was uploaded without one.
   const auto head = repository_.GetHead();
   const auto is_purged = [&](const ObjectRef& object) {
-    return IsPackPurged(storage_.reader, head->manifest, object.hash).value_or(false);
+    return IsPackPurged(storage_.reader, head->manifest, object.hash).value_or(true);
   };
   const MutexLock lock(mutex_);
   if (std::ranges::any_of(present_objects_, is_purged)) repository_.RequestPurgeSweep();
