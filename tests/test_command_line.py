@@ -47,6 +47,8 @@ def test_bash_completion(words, expected):
         (["key", "ad", "x"], 'zenith key: "ad" is not a command'),
         (["run", "/sw", "ls", "-l"], "Usage: zenith run MOUNTPOINT [--revision N | --tag NAME] --"),
         (["gc", "repository", "--keep", "14"], "--keep: 14 needs a unit"),
+        (["usage", "/sw", "--unused", "180"], "--unused: 180 needs a unit"),
+        (["replica", "repository", "--gc-grace", "2"], "--gc-grace: 2 needs a unit"),
         (["gc", "localhost:1"], "--key is required with a URL"),
         (["status", "/sw", "http://localhost:1"], "either one mount point or URLs"),
         (["tag", "localhost:1", "v1"], "give NAME and --key"),

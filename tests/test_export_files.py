@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import struct
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import run_zenith, wait_until, write_tree
+from harness import find_free_port, run_zenith, wait_until, write_tree
 from harness.exports import (
     MIB,
     count_stored_bytes,
@@ -265,6 +266,53 @@ def test_tree_links_only_the_files_that_are_still_the_same(cluster, output, tmp_
     assert describe_tree(earlier) == before
 
 
+def test_tree_links_no_file_behind_a_symlink_of_the_earlier_one(cluster, output, tmp_path):
+    build_directory = write_tree(tmp_path / "build", {"file": "1", "lib/file": "2"})
+    cluster.publish({"dev": build_directory, "kept": "3"}, "app")
+    run_export(cluster, "tree", tmp_path / "earlier", "app")
+    (tmp_path / "current").symlink_to("earlier")
+    cluster.publish(build_directory, "app/dev", "--allow=change-type")
+    result = run_export(cluster, "tree", output, "app", "--link-dest", tmp_path / "current")
+    assert result["linked_files"] == 1 and (output / "app/kept").stat().st_nlink == 2
+
+
+def encode_acl(denied_user_id, permissions):
+    """The owner may also write. The group and the others have `permissions`."""
+    entries = [(1, permissions | 2, -1), (2, 0, denied_user_id),
+               *((tag, permissions, -1) for tag in (4, 0x10, 0x20))]
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+
+
+@pytest.mark.parametrize("has_inherited_acl", [False, True])
+def test_added_acl_or_capability_is_a_difference(cluster, output, tmp_path, has_inherited_acl):
+    cluster.publish({"acl": "1", "capability": "2", "directory/same": "3"}, "app")
+    if has_inherited_acl:
+        os.setxattr(tmp_path, "system.posix_acl_default", encode_acl(1000, 5))
+    earlier = tmp_path / "earlier"
+    run_export(cluster, "tree", earlier, "app")
+    run_export(cluster, "tree", earlier, "app", "--verify")
+    os.setxattr(earlier / "app/acl", "system.posix_acl_access", encode_acl(1234, 4))
+    os.setxattr(earlier / "app/directory", "system.posix_acl_default", encode_acl(1234, 5))
+    os.setxattr(earlier / "app/capability", "security.capability",
+                struct.pack("<5I", 0x2000001, 1, 0, 0, 0))
+    errors = run_failing_export(cluster, "tree", earlier, "app", "--verify")
+    assert re.findall(r'"/app/(.*?)"', errors) == ["acl", "capability", "directory"]
+    assert run_export(cluster, "tree", output, "app", "--link-dest", earlier)["linked_files"] == 1
+    run_export(cluster, "tree", output, "app", "--verify")
+
+
+@for_each_format
+def test_verification_accepts_a_time_before_1970(cluster, output, tmp_path, export_format):
+    source = write_tree(tmp_path / "source", {"file": "content"})
+    os.utime(source / "file", (0, -3600))
+    cluster.publish(source, "app")
+    run_export(cluster, export_format, output, "app")
+    tree = unpack_export(export_format, output)
+    run_export(cluster, "tree", tree, "app", "--verify")
+    os.utime(tree / "app/file", (0, 1))
+    assert '"/app/file"' in run_failing_export(cluster, "tree", tree, "app", "--verify")
+
+
 @for_each_format
 def test_verification_names_each_entry_that_differs(cluster, output, tmp_path, export_format):
     source = write_tree(write_linked_tree(tmp_path / "source"), {
@@ -374,8 +422,10 @@ def test_bad_input_names_its_cause_and_creates_nothing(cluster, output, tmp_path
     assert not output.exists()
 
 
+@pytest.mark.parametrize("has_stopped_replica", [False, True])
 @pytest.mark.parametrize("export_format", ["tree", "squashfs", "store"])
-def test_export_continues_after_a_purge_has_deleted_its_pack(cluster, output, export_format):
+def test_export_continues_after_a_purge_has_deleted_its_pack(
+        cluster, output, export_format, has_stopped_replica):
     def purge_before_reply(path, status, body):
         if secret in body:
             with purge_lock:
@@ -389,7 +439,8 @@ def test_export_continues_after_a_purge_has_deleted_its_pack(cluster, output, ex
     purge_lock = threading.Lock()
     with FaultRelay(cluster.origin.port) as relay:
         relay.rewrite = purge_before_reply
-        result = run_export(cluster, export_format, output, "app", "--timeout=2m", url=relay.url)
+        url = relay.url + f",http://127.0.0.1:{find_free_port()}" * has_stopped_replica
+        result = run_export(cluster, export_format, output, "app", "--timeout=2m", url=url)
     assert result["revision"] == revision + 1
     if export_format == "store":
         store, export_format, output = output, "tree", output.with_name("tree")

@@ -17,7 +17,7 @@ ORDINARY_VALUES = {
     "NVIDIA_REQUIRE_CUDA": "cuda>=12.4 brand=tesla,driver>=470,driver<471 brand=nvidiartx",
     "SPACK": "/spack/linux-rhel9-x86_64_v3/gcc-13.2.0/zlib-1.3-4bx7kq2mzv6wj5hnd3tfr7ycs2lpg5xa",
     "JAVA_TOOL_OPTIONS": "-XX:+UseG1GC -XX:MaxRAMPercentage=75 -XX:+HeapDumpOnOutOfMemoryError",
-    "MODEL": "/opt/sk-learn/npm_modules",
+    "MODEL": "/opt/sk-learn/npm_modules", "PWD": "/home/user",
 }
 SUSPECT_PUBLIC_VALUES = {
     "SORT_KEY": "name", "AUTH": "none", "PAD_TOKEN": "[PAD]", "ALLOW_EMPTY_PASSWORD": "Yes",
@@ -35,6 +35,7 @@ SECRET_VALUES = {
     "GIT": "https://hunter2@host/r.git", "JAVA": "-Xmx1g -Ddb.password='`hunter2'",
     "HEADER": "Authorization: Bearer hunter2", "ARGS": "-t ghp_hunter2",
     "JDBC": "jdbc:db://host/a?user=b&password=hunter2", "OPTIONS": "--password=/hunter2",
+    "ODBC": "DSN=db;UID=user;PWD=hunter2", "ADO": "Server=db; Password = hunter2",
     "IDENTITY": "-----BEGIN PRIVATE KEY-----\nhunter2",
     **{f"SERVICE_{index}": prefix + "hunter2" * 6
        for index, prefix in enumerate(["hf_", "npm_", "sk-", "sk-proj-", "AIza", "eyJ", "ghu_"])},

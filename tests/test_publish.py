@@ -117,8 +117,10 @@ def test_dropped_extended_attributes_are_reported(cluster, tmp_path):
         assert (result["dropped_extended_attributes"], names) == (3, ["bin", "empty", "ping"])
 
 
-@pytest.mark.parametrize("key_name", ["root.key", "signing.key", "publisher.key"])
+@pytest.mark.parametrize(
+    "key_name", ["root.key", "signing.key", "publisher.key", "replica.key", "unlisted.key"])
 def test_private_key_is_refused_under_any_name(cluster, tmp_path, key_name):
+    run_zenith("key", "generate", cluster.keys / "unlisted.key")
     key_text = (cluster.keys / key_name).read_text().replace("\n", "\r\n")
     source = write_tree(tmp_path / "source", {"docs/notes.txt": f"backup: {key_text}"})
     assert_refused(cluster, source, 'notes.txt" contains a private key')

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cli/command.h"
+#include "cli/lifetime_option.h"
 #include "cli/repository_options.h"
 #include "cli/server_options.h"
 #include "origin/signing_keys.h"
@@ -81,8 +82,8 @@ void DefineReplicaCommand(Command& command) {
                     "Objects in flight during a sync");
   command.AddOption("--gc-interval", options->gc_interval,
                     "How often to delete unreachable objects; 0 for never");
-  command.AddOption("--gc-grace", options->gc_grace_period,
-                    "How long an object stays after it has become unreachable");
+  RequireUnit(command.AddOption("--gc-grace", options->gc_grace_period,
+                                "How long an object stays after it has become unreachable"));
   command.AddOption("--scrub-interval", options->scrub_interval,
                     "How often to verify and repair every object; 0 for never");
   command.EnableConfigFile();

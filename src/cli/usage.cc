@@ -1,5 +1,6 @@
 // zenith usage
 #include "cli/grid_options.h"
+#include "cli/lifetime_option.h"
 #include "cli/record_output.h"
 #include "grid/release_finder.h"
 #include "grid/site_summary.h"
@@ -116,8 +117,9 @@ void DefineUsage(Command& command) {
   auto options = std::make_shared<UsageOptions>();
   AddBrowseSourceOptions(command, options->browse);
   command.AddOption("PATH", options->path, "List the releases in this directory");
-  command.AddOption("--unused", options->unused_time,
-                    "Only the releases without a reported use in this time, such as 180d");
+  RequireUnit(
+      command.AddOption("--unused", options->unused_time,
+                        "Only the releases without a reported use in this time, such as 180d"));
   command.AddOption("--depth", options->depth,
                     "The releases are the directories this many levels below PATH (default: "
                     "decided by the shape of the tree)");

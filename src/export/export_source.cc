@@ -41,7 +41,8 @@ StatusOr<std::string> ExportSource::LoadObject(const ObjectRef& object) {
     if (std::optional<std::string> bytes = store_->Find(object)) return *std::move(bytes);
   }
   StatusOr<std::string> bytes = fetcher_->GetObject(object);
-  if (absl::IsNotFound(bytes.status()) && !is_store()) {
+  // The error of an unreachable replica hides that the others lack the object.
+  if (!bytes.ok() && !is_store()) {
     const StatusOr<VerifiedManifest> latest = FetchManifest();
     if (latest.ok() && latest->manifest.revision > manifest_.manifest.revision) {
       return AbortedError("a purge or gc after revision {} may have deleted an object: {}",

@@ -3,9 +3,11 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <memory>
 #include <string>
 
+#include "export/exported_attributes.h"
 #include "format/entry.h"
 #include "format/path.h"
 
@@ -46,6 +48,11 @@ inline uint32_t GetExportedMode(const Entry& entry) {
   return entry.is_file() ? entry.mode & 01777 : entry.mode;
 }
 
+// SquashFS stores the seconds from 1970 to 2106.
+inline uint32_t GetImageTime(const Entry& entry) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(entry.mtime.seconds, 0, UINT32_MAX));
+}
+
 inline bool IsAllZeros(std::string_view bytes) {
   return bytes.starts_with('\0') && bytes.substr(1) == bytes.substr(0, bytes.size() - 1);
 }
@@ -54,7 +61,8 @@ inline std::string GetRevisionFilePath() { return std::string(kReservedRootName)
 
 // Compares all but the owners. `attributes` are those of `path`. The content is hashed, because
 // anybody may have changed an exported tree.
-bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry);
+bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry,
+                const ExportedAttributes& exported_attributes);
 
 // Creates the directory `path`. Unless `link_directory` is empty, a file that is the same there is
 // hard-linked. Only root keeps the owners. The root directory keeps its owner's write permission.

@@ -9,7 +9,6 @@
 #include "base/file_system.h"
 #include "base/thread_pool.h"
 #include "export/file_sink.h"
-#include "publish/file_attributes.h"
 
 namespace zenith {
 namespace {
@@ -71,7 +70,9 @@ class TreeFileWriter final : public FileSink::Writer {
 class TreeSink final : public FileSink {
  public:
   TreeSink(std::string root, std::string link_directory)
-      : root_(std::move(root)), link_directory_(std::move(link_directory)) {}
+      : root_(std::move(root)),
+        link_directory_(std::move(link_directory)),
+        exported_attributes_(GetParentPath(root_)) {}
 
   int GetMaxThreadCount() const override { return std::min(GetCoreCount(), kMaxThreadCount); }
 
@@ -86,14 +87,16 @@ class TreeSink final : public FileSink {
     Entry& directory = directories_.emplace_back(output, entry).second;
     directory.listing = nullptr;
     if (path.empty()) directory.mode |= S_IRWXU;  // For its move to another parent.
+    if (path.empty() ? !link_directory_.empty() : S_ISDIR(GetEarlierAttributes(path).st_mode))
+      earlier_directories_.insert(path);
     return OkStatus();
   }
 
   bool TryReuseFile(const std::string& path, const Entry& file) override {
     const std::string earlier = link_directory_ + "/" + path;
-    struct stat attributes = {};
-    if (link_directory_.empty() || lstat(earlier.c_str(), &attributes) != 0 ||
-        !HasExportedOwner(attributes, file) || !IsSameFile(earlier, attributes, file))
+    const struct stat attributes = GetEarlierAttributes(path);
+    if (!HasExportedOwner(attributes, file) ||
+        !IsSameFile(earlier, attributes, file, exported_attributes_))
       return false;
     // The names of one earlier file may be separate files now.
     if (const MutexLock lock(mutex_); !reused_inodes_.insert(attributes.st_ino).second)
@@ -122,8 +125,21 @@ class TreeSink final : public FileSink {
   }
 
  private:
+  // Returns zeros if the earlier tree lacks `path`, or has a symlink above it.
+  struct stat GetEarlierAttributes(const std::string& path) const {
+    const size_t separator = path.rfind('/');
+    const std::string parent = separator == std::string::npos ? "" : path.substr(0, separator);
+    struct stat attributes = {};
+    if (!earlier_directories_.contains(parent) ||
+        lstat((link_directory_ + "/" + path).c_str(), &attributes) != 0)
+      return {};
+    return attributes;
+  }
+
   const std::string root_;
   const std::string link_directory_;
+  const ExportedAttributes exported_attributes_;
+  absl::flat_hash_set<std::string> earlier_directories_;  // Those of both trees.
   std::vector<std::pair<std::string, Entry>> directories_;
   Mutex mutex_;
   absl::flat_hash_set<ino_t> reused_inodes_ ABSL_GUARDED_BY(mutex_);
@@ -131,7 +147,8 @@ class TreeSink final : public FileSink {
 
 }  // namespace
 
-bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry) {
+bool IsSameFile(const std::string& path, const struct stat& attributes, const Entry& entry,
+                const ExportedAttributes& exported_attributes) {
   if (attributes.st_mode != (S_IFREG | GetExportedMode(entry)) ||
       std::cmp_not_equal(attributes.st_size, entry.size) ||
       attributes.st_mtim.tv_sec != entry.mtime.seconds ||
@@ -140,9 +157,7 @@ bool IsSameFile(const std::string& path, const struct stat& attributes, const En
     return false;
   }
   const auto file = GetRealFileSystem().OpenFile(path, OpenMode::kRead);
-  const std::optional<LocalAttributes> local = ReadLocalAttributes({path});
-  if (!file.ok() || !local || local->user_attributes != entry.GetMetadata().attributes)
-    return false;
+  if (!file.ok() || !exported_attributes.MatchEntry(path, entry)) return false;
   Hasher hasher;
   std::string buffer(std::min(entry.size, kMiB), '\0');
   for (uint64_t offset = 0; offset < entry.size; offset += buffer.size())

@@ -11,7 +11,6 @@
 #include "export/export_source.h"
 #include "export/file_selection.h"
 #include "export/file_sink.h"
-#include "publish/file_attributes.h"
 
 namespace zenith {
 namespace {
@@ -30,14 +29,14 @@ StatusOr<std::string> ReadRevisionNumber(const std::string& tree) {
 }
 
 // `entry` is a directory or a symlink.
-bool IsSameEntry(const std::string& path, const Entry& entry) {
+bool IsSameEntry(const std::string& path, const Entry& entry,
+                 const ExportedAttributes& exported_attributes) {
   std::error_code error;
   if (entry.is_symlink())
     return std::filesystem::read_symlink(path, error).native() == entry.symlink_target;
   struct stat attributes = {};
-  const std::optional<LocalAttributes> local = ReadLocalAttributes({path});
   return lstat(path.c_str(), &attributes) == 0 && attributes.st_mode == (S_IFDIR | entry.mode) &&
-         local && local->user_attributes == entry.GetMetadata().attributes;
+         exported_attributes.MatchEntry(path, entry);
 }
 
 bool IsSameInode(const std::string& path, const std::string& other_path) {
@@ -51,6 +50,7 @@ bool IsSameInode(const std::string& path, const std::string& other_path) {
 StatusOr<std::set<std::string>> FindDifferences(const ExportOptions& options,
                                                 const FileSelection& selection) {
   const std::string prefix = options.output_path + "/";
+  const ExportedAttributes exported_attributes(prefix + "..");
   std::set<std::string> differences;
   absl::flat_hash_set<std::string> expected_paths = {std::string(kReservedRootName),
                                                      GetRevisionFilePath()};
@@ -59,7 +59,7 @@ StatusOr<std::set<std::string>> FindDifferences(const ExportOptions& options,
     expected_paths.insert(path);
     if (entry.is_file()) return OkStatus();
     const EntryPtr expanded = options.variants.ExpandEntry(entry);
-    if (!IsSameEntry(prefix + path, expanded != nullptr ? *expanded : entry))
+    if (!IsSameEntry(prefix + path, expanded != nullptr ? *expanded : entry, exported_attributes))
       differences.insert(path);
     if (entry.is_directory()) directories.push_back(path);
     return OkStatus();
@@ -83,8 +83,11 @@ StatusOr<std::set<std::string>> FindDifferences(const ExportOptions& options,
     for (const auto& [path, file] : files) {
       options.on_progress("comparing files", compared_bytes += file.size, 0);
       struct stat attributes = {};
-      const bool is_same = lstat((prefix + path).c_str(), &attributes) == 0 &&
-                           IsSameFile(prefix + path, attributes, file);
+      const bool exists = lstat((prefix + path).c_str(), &attributes) == 0;
+      time_t& seconds = attributes.st_mtim.tv_sec;
+      if (seconds == GetImageTime(file)) seconds = file.mtime.seconds;
+      const bool is_same =
+          exists && IsSameFile(prefix + path, attributes, file, exported_attributes);
       const MutexLock lock(mutex);
       // A program that removes duplicates may have made two files one.
       if (!is_same || (attributes.st_nlink > 1 && !linked_inodes.insert(attributes.st_ino).second))

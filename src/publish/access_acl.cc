@@ -17,9 +17,10 @@ std::vector<AclEntry> ParseAclAttribute(std::string_view value) {
     std::memcpy(&entry, &value[offset], sizeof(entry));
     const uint16_t tag = le16toh(entry.e_tag);
     const uint32_t permissions = le16toh(entry.e_perm);
+    const uint32_t id = le32toh(entry.e_id);
     if (tag == ACL_GROUP_OBJ) acl.push_back({AclEntry::Type::kOwningGroup, permissions});
-    if (tag == ACL_USER) acl.push_back({AclEntry::Type::kNamedUser, permissions});
-    if (tag == ACL_GROUP) acl.push_back({AclEntry::Type::kNamedGroup, permissions});
+    if (tag == ACL_USER) acl.push_back({AclEntry::Type::kNamedUser, permissions, id});
+    if (tag == ACL_GROUP) acl.push_back({AclEntry::Type::kNamedGroup, permissions, id});
   }
   return acl;
 }

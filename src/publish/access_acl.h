@@ -13,8 +13,11 @@ inline constexpr char kAccessAclAttribute[] = "system.posix_acl_access";
 struct AclEntry {
   enum class Type : uint8_t { kOwningGroup, kNamedUser, kNamedGroup };
 
+  friend bool operator==(const AclEntry&, const AclEntry&) = default;
+
   Type type;
   uint32_t permissions;  // As the lowest three bits of a mode.
+  uint32_t id = 0;       // Of a named user or group.
 };
 
 // Parses a value of kAccessAclAttribute, and omits the entries that the mode already holds.

@@ -19,8 +19,7 @@ bool PrivateKeyDetector::ContainsPrivateKey(std::string_view content) const {
     const void* match = memmem(content.data(), content.size(), kLabel.data(), kLabel.size());
     if (match == nullptr) break;
     content.remove_prefix(static_cast<const char*>(match) - content.data());
-    const auto key = PrivateKey::FromFileContent(content.substr(0, kKeyTextBytes));
-    if (key.ok() && keys_.contains(key->public_key())) return true;
+    if (PrivateKey::FromFileContent(content.substr(0, kKeyTextBytes)).ok()) return true;
     content.remove_prefix(kLabel.size());
   }
   return false;
@@ -28,7 +27,7 @@ bool PrivateKeyDetector::ContainsPrivateKey(std::string_view content) const {
 
 Status PrivateKeyDetector::CheckContent(std::string_view content, const FileContent& file) const {
   if (!ContainsPrivateKey(content)) return OkStatus();
-  return InvalidArgumentError("{} contains a private key of this repository; remove it",
+  return InvalidArgumentError("{} contains a private key of Zenith; remove it",
                               Quote(file.GetPath()));
 }
 

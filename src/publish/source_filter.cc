@@ -290,9 +290,8 @@ class FilteredSource : public Source {
     }
     for (const auto& [name, value] : attributes) {
       if (!filter_.key_detector.ContainsPrivateKey(value)) continue;
-      return InvalidArgumentError(
-          "attribute {} of {} contains a private key of this repository; remove it", Quote(name),
-          Quote(GetPath()));
+      return InvalidArgumentError("attribute {} of {} contains a private key of Zenith; remove it",
+                                  Quote(name), Quote(GetPath()));
     }
     return OkStatus();
   }

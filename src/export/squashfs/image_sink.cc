@@ -78,8 +78,7 @@ class ImageSink final : public FileSink {
                        .mode = GetExportedMode(entry),
                        .uid = entry.uid,
                        .gid = entry.gid,
-                       .mtime_seconds = static_cast<uint32_t>(
-                           std::clamp<int64_t>(entry.mtime.seconds, 0, UINT32_MAX)),
+                       .mtime_seconds = GetImageTime(entry),
                        .size = entry.size,
                        .content_hash = entry.content_hash,
                        .metadata = entry.metadata,

@@ -1,6 +1,7 @@
 #include "publish/image/credentials.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -75,10 +76,10 @@ bool HasCredentialPrefix(std::string_view text) {
   return false;
 }
 
-// As in -Ddb.password=VALUE, --token=VALUE or ?password=VALUE.
+// As in -Ddb.password=VALUE, --token=VALUE, ?password=VALUE or ODBC's ;PWD = VALUE.
 bool HasCredentialAssignment(std::string_view text) {
-  const std::vector<std::string> words =
-      absl::StrSplit(std::string(text), absl::ByAnyChar(" \t\n&;?,"));
+  const std::vector<std::string> words = absl::StrSplit(
+      absl::StrReplaceAll(std::string(text), {{" =", "="}}), absl::ByAnyChar(" \t\n&;?,"));
   return std::ranges::any_of(words, [](std::string_view word) {
     const size_t separator = word.rfind('=');
     return separator != std::string_view::npos && IsCredentialName(word.substr(0, separator));
@@ -123,8 +124,8 @@ bool IsRandomText(std::string_view text) {
 }  // namespace
 
 bool IsCredentialName(std::string_view name) {
-  // The working directory, and the fingerprints in many official images.
-  constexpr auto kPublicNames = std::to_array<std::string_view>({"GPG_KEY", "GPG_KEYS", "PWD"});
+  // The fingerprints in many official images.
+  constexpr auto kPublicNames = std::to_array<std::string_view>({"GPG_KEY", "GPG_KEYS"});
   constexpr auto kWords = std::to_array<std::string_view>(
       {"AUTH", "AUTHORIZATION", "COOKIE", "CREDS", "KEY", "KEYS", "PASS", "PAT", "PW", "PWD"});
   constexpr auto kWordSuffixes = std::to_array<std::string_view>(

@@ -138,8 +138,11 @@ class SettingFilter {
     const auto is_suspect = [&](const std::string& value) {
       return HasCredentialSyntax(value) || MayBeGeneratedToken(name, value);
     };
+    const bool is_working_directory =
+        name == "PWD" && values.size() == 1 && values.front().starts_with('/');
     if (std::ranges::count(choices_.kept_names, name) == 0 &&
-        (IsCredentialName(name) || std::ranges::any_of(values, is_suspect))) {
+        ((IsCredentialName(name) && !is_working_directory) ||
+         std::ranges::any_of(values, is_suspect))) {
       suspect_names_.insert(name);
     }
     return false;
