@@ -151,12 +151,15 @@ def test_publish_with_a_base_revision_outlasts_a_collection(app_cluster, tmp_pat
                "--path=app", "--base-revision=first")
 
 
-def test_known_conflict_is_reported_before_the_upload(app_cluster):
+@pytest.mark.parametrize("option, expected_exit_code", [
+    ("--base-revision=first", EXIT_CONFLICT), ("--tag=first", 1), ("--remove=absent", 1),
+])
+def test_known_refusal_precedes_the_upload(app_cluster, option, expected_exit_code):
     app_cluster.publish({"tool": "hotfix"}, "app", "--overlay")
     source = write_tree(app_cluster.directory / "edited", {"tool": LARGE_CONTENT})
     uploaded_bytes = app_cluster.origin.get_metric("zenith_origin_uploaded_bytes_total")
-    app_cluster.run_publisher_command("publish", source, "--path=app", "--base-revision=first",
-                                      expected_exit_code=EXIT_CONFLICT)
+    app_cluster.run_publisher_command("publish", source, "--path=app", option,
+                                      expected_exit_code=expected_exit_code)
     assert app_cluster.origin.get_metric("zenith_origin_uploaded_bytes_total") == uploaded_bytes
 
 

@@ -1,12 +1,13 @@
 """With a reused --publish-id, exit code 0 still means that this very change is applied."""
 
+import contextlib
 import json
 import os
 import shutil
 
 import pytest
 
-from harness import run_zenith, write_tree
+from harness import Cluster, run_zenith, write_tree
 from harness.browsing import run_reader_command
 from harness.fault_relay import COMMIT_REQUEST_TYPE, FaultRelay
 from harness.keys import change_keys, generate_key, list_keys
@@ -235,3 +236,19 @@ def test_id_is_refused_with_further_arguments(cluster, command, further_argument
     result = cluster.run_publisher_command(*command, *further_arguments, *REUSED_ID,
                                            expected_exit_code=1)
     assert "already names another change" in result.stderr
+
+
+def test_publish_can_be_repeated_after_a_format_upgrade(tmp_path):
+    source = write_tree(tmp_path / "source", {"bin/gcc": "compiler"})
+    os.link(source / "bin/gcc", source / "bin/cc")
+    with contextlib.closing(Cluster(tmp_path / "old", "--format-version=1")) as cluster:
+        cluster.start_origin()
+        cluster.publish(source, "gcc", *REUSED_ID)
+        cluster.run_publisher_command("upgrade-format", "--yes")
+        assert cluster.publish(source, "gcc", *REUSED_ID)["already_applied"]
+        cluster.publish(write_tree(tmp_path / "plain", {"a": "1", "b": "1"}), "later",
+                        "--publish-id=later")
+        linked = write_tree(tmp_path / "linked", {"a": "1"})
+        os.link(linked / "a", linked / "b")
+        cluster.run_publisher_command("publish", linked, "--path=later", "--publish-id=later",
+                                      expected_exit_code=1)

@@ -176,3 +176,11 @@ def test_change_during_the_download_is_a_conflict(cluster, registry, command):
     cluster.run_publisher_command("publish", registry.image, "--path=image", "--tag=stable",
                                   "--move-tag", "--allow=change-type", expected_exit_code=4)
     assert cluster.origin.get_revision() == 2
+
+
+def test_base_tag_that_moves_during_the_download_hides_no_conflict(cluster, registry):
+    cluster.publish({"tool": "1"}, "image", "--tag=base")
+    registry.pending_actions.append(
+        lambda: cluster.publish({"tool": "hotfix"}, "image", "--tag=base", "--move-tag"))
+    cluster.run_publisher_command("publish", registry.image, "--path=image", "--force",
+                                  "--base-revision=base", expected_exit_code=4)

@@ -63,7 +63,8 @@ StatusOr<bool> AdmitUploads(const DraftStore& draft, const PublishOptions& optio
                             ReviewOptions& review) {
   std::vector<Operation> operations(options.changes.size());
   std::ranges::transform(options.changes, operations.begin(), OutlineOperation);
-  const Status status = ReviewBeforeUpload(draft, operations, review);
+  Status status = ReviewBeforeUpload(draft, operations, review);
+  if (status.ok() && !options.move_tags) status = CheckTagsAreNew(draft, options.tags);
   const Manifest& head = draft.origin().base_manifest();
   if (options.may_be_repeated && (!status.ok() || head.purge_revision > 0)) {
     ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(draft.origin(), head));

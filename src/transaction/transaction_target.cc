@@ -101,18 +101,6 @@ TreePath RemoveMountPoint(const MountedPath& target, const TreePath& path) {
   return is_repository_path ? path : TreePath(path_rest, path.end());
 }
 
-Status CheckTagsAreNew(const DraftStore& store, const std::vector<std::string>& tags) {
-  for (const std::string& tag : tags) {
-    ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, OpenIndex(store));
-    ZENITH_ASSIGN_OR_RETURN(const auto revision, index.FindTag(tag));
-    if (revision) {
-      return FailedPreconditionError("tag {} already names revision {}; --move-tag moves it",
-                                     Quote(tag), *revision);
-    }
-  }
-  return OkStatus();
-}
-
 Status CheckSameRepository(const DraftStore& store, const MountedPath& target,
                            const nlohmann::json& mount_status) {
   const Manifest& head = store.origin().base_manifest();

@@ -52,6 +52,4 @@ StatusOr<EntryPtr> LoadBaseRoot(const DraftStore& store, const TransactionBase& 
 // Converts /sw/app to /app for a mount at /sw, unless the repository itself has a /sw.
 TreePath RemoveMountPoint(const MountedPath& target, const TreePath& path);
 
-Status CheckTagsAreNew(const DraftStore& store, const std::vector<std::string>& tags);
-
 }  // namespace zenith

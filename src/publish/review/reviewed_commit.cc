@@ -25,6 +25,32 @@ StatusOr<bool> HaveDifferentContent(const TreeReader& reader, const Entry* left,
   return difference.has_value();
 }
 
+// Whether the trees differ in at most the hard links and attributes that `change` adds to entries.
+StatusOr<bool> AddsOnlyMetadata(const TreeChange& change) {
+  bool is_different = false;
+  const auto visit = [&](const TreePath&, const Entry* before,
+                         const Entry* after) -> StatusOr<bool> {
+    is_different |= before == nullptr || after == nullptr;
+    if (is_different) return false;
+    Entry compared = *after;
+    if (before->metadata == nullptr) compared.metadata = nullptr;
+    ZENITH_ASSIGN_OR_RETURN(is_different, HaveDifferentContent(change.reader, before, &compared));
+    return !is_different;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(change.reader, change.before.get(), change.after.get(), visit));
+  return !is_different;
+}
+
+StatusOr<bool> PrecedesFormatUpgrade(const RevisionIndex& index, uint64_t revision) {
+  ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
+  for (const RevisionRecord& record : records) {
+    if (record.revision <= revision) continue;
+    ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(record));
+    if (log.Contains(Operation::Type::kSetFormatVersion)) return true;
+  }
+  return false;
+}
+
 // Returns a path whose entry `change` alters and `earlier` has not.
 StatusOr<std::optional<TreePath>> FindFurtherChange(const TreeChange& change,
                                                     const TreeChange& earlier) {
@@ -72,6 +98,8 @@ StatusOr<RevisionRecord> SelectBaseRecord(const DraftStore& draft, const ReviewO
   ZENITH_ASSIGN_OR_RETURN(const auto index,
                           RevisionIndex::Open(draft.reader(), head.revision_index));
   if (!options.base_revision) return FindStartRecord(index, start_revision);
+  if (!ParseUint64(name))
+    ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(draft.origin(), name, start_revision));
   const StatusOr<uint64_t> revision =
       ResolveRevisionName(draft.reader(), head.revision_index, name);
   StatusOr<RevisionRecord> record =
@@ -94,6 +122,11 @@ class ChangeReviewer {
       ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(draft_.origin().GetContentRevision(), head_));
     }
     if (!guard.Allows(GuardRule::kPurgedContent)) ZENITH_RETURN_IF_ERROR(CheckBaseIsAfterPurges());
+    // The removals come first, so they do not depend on any content.
+    const auto removals_end = std::ranges::find_if(operations_, &Operation::AddsContent);
+    if (removals_end != operations_.begin()) {
+      ZENITH_RETURN_IF_ERROR(PreviewChange(head_, {operations_.begin(), removals_end}).status());
+    }
     if (base_.revision == head_.revision) return OkStatus();
     TreeOperationContext context = MakeContext(head_);
     context.has_content = false;
@@ -135,8 +168,15 @@ class ChangeReviewer {
     }
     ZENITH_ASSIGN_OR_RETURN(const TreeChange change,
                             PreviewChange(applied, repeated, /*detects_conflicts=*/false));
-    ZENITH_ASSIGN_OR_RETURN(const auto difference,
+    ZENITH_ASSIGN_OR_RETURN(auto difference,
                             FindContentDifference(reader_, root.get(), change.after.get()));
+    ZENITH_ASSIGN_OR_RETURN(const bool adds_metadata,
+                            difference ? AddsOnlyMetadata(change) : false);
+    if (adds_metadata) {
+      ZENITH_ASSIGN_OR_RETURN(const bool lacks_metadata,
+                              PrecedesFormatUpgrade(index, reply.revision));
+      if (lacks_metadata) difference.reset();
+    }
     if (!difference && base_.revision >= reply.revision) {
       return FindUnappliedMerge(index, reply.revision);
     }
@@ -241,6 +281,19 @@ class ChangeReviewer {
 };
 
 }  // namespace
+
+Status CheckTagsAreNew(const DraftStore& draft, const std::vector<std::string>& tags) {
+  for (const std::string& tag : tags) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const auto index,
+        RevisionIndex::Open(draft.reader(), draft.origin().base_manifest().revision_index));
+    ZENITH_ASSIGN_OR_RETURN(const auto revision, index.FindTag(tag));
+    if (!revision) continue;
+    return AlreadyExistsError("tag {} already names revision {}; --move-tag moves it", Quote(tag),
+                              *revision);
+  }
+  return OkStatus();
+}
 
 Status ReviewBeforeUpload(const DraftStore& draft, const std::vector<Operation>& operations,
                           ReviewOptions& options) {

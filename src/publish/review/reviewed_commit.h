@@ -21,6 +21,9 @@ struct ReviewOptions {
   std::string message;                        // For the revision log; may be empty.
 };
 
+// Fails as the origin would, if one of `tags` exists and is to name a new revision.
+Status CheckTagsAreNew(const DraftStore& draft, const std::vector<std::string>& tags);
+
 // Resolves the base revision in `options`, and makes the checks of ReviewAndCommit and of the
 // origin that need no content. `operations` may lack their root catalogs.
 Status ReviewBeforeUpload(const DraftStore& draft, const std::vector<Operation>& operations,
