@@ -257,8 +257,10 @@ def test_transaction_edits_published_links_and_attributes(cluster, source):
     ("mv bin new; mv new/a new/z", [["lib/deep/c", "new/b", "new/z"]]),
     ("mv lib new; mv new/d new/deep/d", [["new/deep/d", "new/e"]]),
     ("mkdir new; mv lib/d lib/e new", [["new/d", "new/e"]]),
+    ("ln bin/a new", [["bin/a", "bin/b", "lib/deep/c", "new"]]),
+    ("cp -al bin new", [["bin/a", "bin/b", "lib/deep/c", "new/a", "new/b"]]),
 ])
-def test_transaction_keeps_the_links_that_it_moves(cluster, source, script, expected_links):
+def test_transaction_keeps_the_links_that_it_moves_or_extends(cluster, source, script, expected_links):
     cluster.publish(source, "app")
     run_transaction(cluster, get_current_tree(cluster), script, "--force")
     tree = get_current_tree(cluster)

@@ -75,6 +75,7 @@ class WorkSource : public Source {
         new_parents_of_moved_entries_(FindNewParentsOfMovedEntries(log)) {}
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
+    if (!added_name_counts_) ZENITH_RETURN_IF_ERROR(CountAddedNames());
     if (!std::exchange(has_started_, true)) return ReadTopItem();
     while (!levels_.empty()) {
       Level& level = levels_.back();
@@ -94,11 +95,10 @@ class WorkSource : public Source {
       if (!is_new_name) level.base_children.Advance();
       if (child == nullptr) continue;
       const bool is_moved_name = !is_new_name && level.is_moved;
-      const bool is_base_name = child->base_parent == &level.directory && child->base_name == name;
       const std::string path = level.path + '/' + name;
       ZENITH_ASSIGN_OR_RETURN(SourceItem item, MakeItem(*child, path));
       item.entry.name = name;
-      if (!item.entry.is_directory()) SetHardLink(*child, is_base_name, item);
+      if (!item.entry.is_directory()) SetHardLink(*child, item);
       // Excluding an existing name or a moved entry would remove a published entry. A moved file
       // with new content can be neither omitted nor published, also if it moved with a directory.
       const bool is_moved = is_moved_name || IsMovedEntry(*child);
@@ -132,48 +132,75 @@ class WorkSource : public Source {
   // A directory on the path to the current item.
   struct Ancestor {
     std::optional<TreePath> base_path;  // Unset for a new one.
-    // How many of the directories above it are those above its base path, without a gap.
-    uint64_t kept_parent_count = 0;
+    // How many directories, from this one upwards, are anchors whose links stay as they are.
+    uint64_t kept_level_count = 0;
   };
-  static constexpr uint64_t kAllParents = UINT32_MAX;
+  static constexpr uint64_t kAllLevels = UINT32_MAX;
+  using LinkKey = std::pair<TreePath, uint64_t>;  // The anchor's base path, and the link's ID.
+
+  // Walks the source once if a published file has got further names, since all names need the
+  // count.
+  Status CountAddedNames() {
+    added_name_counts_.emplace();
+    is_counting_ = std::ranges::any_of(log_.nodes(), [](const auto& item) {
+      return item.second.base_parent != nullptr && item.second.link_count > 1;
+    });
+    while (is_counting_) {
+      ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, ReadNextItem());
+      is_counting_ = item.has_value();
+    }
+    Rewind();
+    for (const auto& [node, names] : std::exchange(names_in_anchors_, {})) {
+      const auto& [anchor_path, id] = names.front();
+      if (names.size() > 1) (*added_name_counts_)[anchor_path][id] += names.size() - 1;
+    }
+    return OkStatus();
+  }
 
   Ancestor MakeAncestor(std::optional<TreePath> base_path) const {
-    if (ancestors_.empty()) return {std::move(base_path), kAllParents};
+    if (base_path && added_name_counts_->contains(*base_path)) return {std::move(base_path), 0};
+    if (ancestors_.empty()) return {std::move(base_path), kAllLevels};
     const Ancestor& parent = ancestors_.back();
     const bool has_same_parent = base_path && parent.base_path &&
                                  base_path->size() == parent.base_path->size() + 1 &&
                                  HasPathPrefix(*base_path, *parent.base_path);
-    return {std::move(base_path), has_same_parent ? parent.kept_parent_count + 1 : 0};
+    return {std::move(base_path), 1 + (has_same_parent ? parent.kept_level_count : 0)};
   }
 
   Ancestor MakeAncestor(const WorkNode& node) const {
     return MakeAncestor(log_.HasBaseEntry(node) ? std::optional(GetBasePath(node)) : std::nullopt);
   }
 
-  // True if a hard link below `directory` has its anchor at another distance than in the base.
-  StatusOr<bool> HasMovedLinks(const Entry& directory, const Ancestor& position) {
-    if (position.kept_parent_count >= kAllParents) return false;
+  // True if the distance or the count of a hard link below `directory` may change.
+  StatusOr<bool> HasChangedLinks(const Entry& directory, const Ancestor& position) {
+    if (position.kept_level_count >= kAllLevels) return false;
     ZENITH_ASSIGN_OR_RETURN(const uint64_t height, anchor_scanner_.GetAnchorHeight(directory));
-    return height > position.kept_parent_count;
+    return height >= position.kept_level_count;
   }
 
-  // Keeps the published link of `item`, which is from `base_path`, if its anchor is still above it.
-  // The names that have left their anchor become another file.
-  void MoveHardLink(TreePath base_path, SourceItem& item) const {
+  // Keeps the published link of `item`, which is from `base_path`, if its anchor is still above it,
+  // and returns its key then. The names that have left their anchor become another file.
+  std::optional<LinkKey> UpdateHardLink(TreePath base_path, SourceItem& item) const {
     std::optional<HardLink> link = item.entry.GetMetadata().hard_link;
-    if (!link) return;
+    if (!link) return std::nullopt;
     base_path.resize(base_path.size() -
                      std::min<size_t>(size_t{link->anchor_distance} + 1, base_path.size()));
     const auto anchor = std::ranges::find(ancestors_.rbegin(), ancestors_.rend(),
                                           std::optional(base_path), &Ancestor::base_path);
-    if (anchor != ancestors_.rend()) {
-      link->anchor_distance = anchor - ancestors_.rbegin();
-    } else {
+    if (anchor == ancestors_.rend()) {
       item.identity = {ComputeHash(FormatTreePath(base_path)).GetPrefix() | 1,
                        link->id ^ item.entry.content_hash.GetPrefix()};
-      link.reset();
+      item.entry.SetHardLink(std::nullopt);
+      return std::nullopt;
+    }
+    link->anchor_distance = anchor - ancestors_.rbegin();
+    if (const auto counts = added_name_counts_->find(base_path);
+        counts != added_name_counts_->end() && counts->second.contains(link->id)) {
+      link->name_count =
+          std::min<uint64_t>(link->name_count + counts->second.at(link->id), UINT32_MAX);
     }
     item.entry.SetHardLink(link);
+    return LinkKey(std::move(base_path), link->id);
   }
 
   // `entry` is a child of the current directory, and has no node.
@@ -181,13 +208,13 @@ class WorkSource : public Source {
     static const WorkNode kUntouchedDirectory;
     SourceItem item = MakePublishedItem(entry);
     const Ancestor& parent = ancestors_.back();
-    if (parent.kept_parent_count >= kAllParents || !parent.base_path) return item;
+    if (parent.kept_level_count >= kAllLevels || !parent.base_path) return item;
     const TreePath base_path = JoinTreePaths(*parent.base_path, {&entry.name, 1});
-    MoveHardLink(base_path, item);
+    UpdateHardLink(base_path, item);
     if (!entry.is_directory()) return item;
     Ancestor position = MakeAncestor(base_path);
-    ZENITH_ASSIGN_OR_RETURN(const bool has_moved_links, HasMovedLinks(entry, position));
-    if (!has_moved_links) return item;
+    ZENITH_ASSIGN_OR_RETURN(const bool has_changed_links, HasChangedLinks(entry, position));
+    if (!has_changed_links) return item;
     return EnterDirectory(kUntouchedDirectory, levels_.back().path + '/' + entry.name,
                           std::move(position), std::move(item));
   }
@@ -230,18 +257,16 @@ class WorkSource : public Source {
     return MakeItem(*node, path_.empty() ? "" : FormatTreePath(path_));
   }
 
-  void SetHardLink(const WorkNode& node, bool is_base_name, SourceItem& item) const {
-    if (item.entry.is_hard_link()) MoveHardLink(GetBasePath(node), item);
-    // The link at the published name keeps its count, since the log does not hold its other names.
-    if (auto link = item.entry.GetMetadata().hard_link; link && !is_base_name) {
-      link->name_count += std::min(node.link_count - 1, UINT32_MAX - link->name_count);
-      item.entry.SetHardLink(link);
+  void SetHardLink(const WorkNode& node, SourceItem& item) {
+    if (item.entry.is_hard_link()) {
+      std::optional<LinkKey> key = UpdateHardLink(GetBasePath(node), item);
+      if (key && is_counting_) names_in_anchors_[&node].push_back(*std::move(key));
     }
     if (!item.entry.is_hard_link() && !item.identity && node.link_count > 1)
       item.identity = {0, node.id};
   }
 
-  // Also enters a directory that is new, or has changed children or moved links.
+  // Also enters a directory that is new, or has changed children or links.
   StatusOr<SourceItem> MakeItem(const WorkNode& node, std::string path) {
     SourceItem item;
     Entry& entry = item.entry;
@@ -285,8 +310,8 @@ class WorkSource : public Source {
     if (!entry.is_directory()) return item;
     Ancestor position = MakeAncestor(node);
     if (!is_new && node.children.empty()) {
-      ZENITH_ASSIGN_OR_RETURN(const bool has_moved_links, HasMovedLinks(entry, position));
-      if (!has_moved_links) return item;
+      ZENITH_ASSIGN_OR_RETURN(const bool has_changed_links, HasChangedLinks(entry, position));
+      if (!has_changed_links) return item;
     }
     return EnterDirectory(node, std::move(path), std::move(position), std::move(item));
   }
@@ -300,6 +325,10 @@ class WorkSource : public Source {
   std::vector<Level> levels_;
   std::vector<Ancestor> ancestors_;  // From the repository's root to the last of `levels_`.
   AnchorScanner anchor_scanner_{reader_};
+  // By the base path of an anchor, and the ID of a link. Unset before CountAddedNames.
+  std::optional<std::map<TreePath, std::map<uint64_t, uint64_t>>> added_name_counts_;
+  std::map<const WorkNode*, std::vector<LinkKey>> names_in_anchors_;  // During CountAddedNames.
+  bool is_counting_ = false;
 };
 
 }  // namespace
