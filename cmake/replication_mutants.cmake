@@ -64,3 +64,6 @@ zenith_add_mutant(N4401 *SnapshotLacksTheSuccessor "confirmed publish"
   origin_quorums.cc "if (!MayBeRolledBack(leader, replica))" "if (!IsUnverified(leader, replica))")
 zenith_add_mutant(standby_follows_minority *StandbyIgnores* "adopted a forged revision"
   origin_standby.cc "responses[quorum - 1]" "responses[0]")
+# journal/bugs/former-origin-takes-over-without-voters.md describes this one.
+zenith_add_mutant(former_origin_recovers *FormerOriginWaits* "confirmed publish"
+  origin_standby.cc "(is_running || !IsPromoted(state))" "is_running")

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import http.client
+import json
 import os
 import random
 import shutil
@@ -205,6 +206,13 @@ def test_nginx_serves_no_manifest_of_a_replica_that_has_not_caught_up(cluster, h
     with contextlib.closing(connection):
         connection.request("GET", "/manifest")
         assert connection.getresponse().status == 503
+
+
+def test_nginx_passes_on_the_reports_of_sites_and_the_status(cluster, https_replica, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", str(https_replica.certificate))
+    cluster.start_proxy("--site=site", "--report-interval=50ms", allowed=[https_replica])
+    run_zenith("sites", https_replica.url, "--wait", "--site=site", "--timeout=60s")
+    assert "replica" == json.loads(run_zenith("status", https_replica.url, "--json").stdout)["role"]
 
 
 def test_https_needs_a_trusted_certificate(cluster, https_replica, monkeypatch):

@@ -7,7 +7,9 @@ import subprocess
 
 import pytest
 
-from harness import Cluster, run_zenith, wait_until
+from harness import Cluster, find_free_port, run_zenith, wait_until
+from harness.fault_relay import FaultRelay
+from harness.keys import change_keys, generate_key
 from harness.processes import TIMEOUT_SECONDS, ZENITH_BINARY
 from harness.replication import start_group
 from harness.repositories import (
@@ -118,6 +120,68 @@ def test_wait_ends_only_once_every_site_has_the_tag(cluster):
         slow_proxy.start()
         result = json.loads(waiter.communicate(timeout=TIMEOUT_SECONDS)[0])
     assert result["arrived"] and [site["revision"] for site in result["sites"]] == [3, 3]
+
+
+def wait_for_refusal(cluster, expected, *options, server=None):
+    """Every wait must fail. The short timeout also limits each request, which gives other errors."""
+    wait_until(lambda: expected in run_sites(cluster, "--wait", "--timeout=1s", *options,
+                                             server=server, expected_exit_code=1).stderr)
+
+
+def test_wait_reads_no_tag_from_a_replica_that_lags(cluster):
+    cluster.start_origin()
+    cluster.publish(RELEASE, "app/v1", "--tag=production")
+    with FaultRelay(cluster.origin.port) as relay:
+        mirror = cluster.start_replica(upstreams=[relay.url])
+        start_site(cluster, "site", allowed=[mirror])
+        run_sites(cluster, "--wait", "--tag=production", "--site=site", server=mirror)
+        forward = relay.rewrite
+        relay.rewrite = lambda path, status, body: (503 if "/objects/" in path else status, body)
+        cluster.publish(generate_release(2), "app/v2", "--tag=production", "--move-tag", wait=False)
+        wait_for_refusal(cluster, "have only 1", "--tag=production", server=mirror)
+        relay.rewrite = forward
+        result = run_sites(cluster, "--wait", "--tag=production", "--json", server=mirror)
+        assert json.loads(result.stdout)["awaited_revision"] == 2
+
+
+def test_wait_accepts_no_push_of_an_earlier_release_at_the_path(cluster):
+    cluster.start_origin()
+    publish_releases(cluster, 1)
+    with FaultRelay(cluster.origin.port) as relay:
+        proxy = start_site(cluster, "site", allowed=[relay.url])
+        post_report(relay, list_reads("app/v1", {"bin/tool": b"tool 1"}), proxy)
+        run_sites(cluster, "--wait", "--pushed=app/v1", "--site=site")
+        forward = relay.rewrite
+        relay.rewrite = lambda path, status, body: (503 if "/traces" in path else status, body)
+        cluster.publish({**RELEASE, "bin/tool": "rebuilt"}, "app/v1", wait=False)
+        wait_for_refusal(cluster, "in the state fetching", "--pushed=app/v1", "--site=site")
+        relay.rewrite = forward
+        run_sites(cluster, "--wait", "--pushed=app/v1", "--site=site")
+
+
+def test_replica_that_has_missed_a_key_change_causes_no_second_report(cluster):
+    cluster.start_origin()
+    with FaultRelay(cluster.origin.port) as relay:
+        mirror = cluster.start_replica(upstreams=[relay.url])
+        mirror.wait_for_revision(0)
+        relay.rewrite = lambda path, status, body: (503 if "/objects/" in path else status, body)
+        change_keys(cluster, "add", generate_key(cluster, "other")[1], "--publisher=other",
+                    "--prefix=/other")
+        start_site(cluster, "site", allowed=[cluster.origin, mirror])
+        wait_until(lambda: cluster.origin.get_metric("zenith_origin_site_reports_total") > 20)
+        relay.paths.clear()
+        count = cluster.origin.get_metric("zenith_origin_site_reports_total")
+        wait_until(lambda: cluster.origin.get_metric("zenith_origin_site_reports_total") > count + 5)
+        assert "/sites" not in relay.paths
+        assert wait_for_site(cluster, "site")["state"] == "current"
+
+
+def test_sites_asks_each_url_of_a_list(cluster):
+    cluster.start_origin()
+    start_site(cluster, "site")
+    urls = f"http://127.0.0.1:{find_free_port()},{cluster.origin.url}"
+    wait_until(lambda: "current" in run_zenith("sites", urls, "--timeout=1s",
+                                               expected_exit_code=None).stdout)
 
 
 @pytest.mark.sanitizers

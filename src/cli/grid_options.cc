@@ -24,7 +24,13 @@ StatusOr<GridState> FetchGridState(const BrowseOptions& options, bool includes_u
   ZENITH_ASSIGN_OR_RETURN(const FetcherOptions fetch, GetFetcherOptions(options));
   Status first_error;
   const std::string_view path = includes_usage ? kSiteUsageUrlPath : kSiteReportsUrlPath;
-  for (const std::string& url : fetch.replica_urls) {
+  std::vector<std::string> urls;
+  for (const std::string& list : fetch.replica_urls) {
+    for (const std::string_view url : SplitText(list, ',')) {
+      if (!url.empty() || urls.empty()) urls.emplace_back(url);
+    }
+  }
+  for (const std::string& url : urls) {
     StatusOr<GridState> state = FetchFromServer(fetch, url, path);
     // A proxy of an older version, or one that is down, ends such a request.
     if (!state.ok() && fetch.allow_direct && !fetch.proxy_urls.empty()) {

@@ -66,6 +66,9 @@ void DefineOriginCommand(Command& command) {
   command.AddFlag(
       "--standby", server.is_standby,
       "Keep a copy while another origin runs, and take over once the replicas have lost it");
+  command.AddFlag(
+      "--promote", server.is_promoted,
+      "Recover although another origin has replaced this one; use it once, if that is lost");
   AddUrlListOption(
       command, "--upstream", server.upstream_urls,
       "For a standby: the origin or a mirror, as a source of objects besides the replicas");

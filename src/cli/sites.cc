@@ -33,9 +33,22 @@ struct Outcome {
   std::vector<std::string> obstacles;  // To the end of --wait.
 };
 
-// A site has the tag once it has the revision that set it.
-StatusOr<uint64_t> FindTagRevision(const SitesOptions& options) {
+// What --wait keeps from one poll to the next.
+struct WaitTarget {
+  std::optional<uint64_t> first_origin_revision;
+  std::optional<uint64_t> revision;
+};
+
+// A site has the tag once it has the revision that set it. A manifest before `min_revision` may
+// have an earlier value of the tag.
+StatusOr<uint64_t> FindTagRevision(const SitesOptions& options, uint64_t min_revision) {
   ZENITH_ASSIGN_OR_RETURN(const auto browser, OpenBrowser(options.browse));
+  if (browser->manifest().revision < min_revision) {
+    return UnavailableError(
+        "cannot read the tag {}: the origin has revision {}, but the given "
+        "servers have only {}",
+        Quote(*options.tag), min_revision, browser->manifest().revision);
+  }
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index, browser->OpenRevisionIndex());
   ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> revision, index.FindTag(*options.tag));
   if (!revision) return NotFoundError("there is no tag {}", Quote(*options.tag));
@@ -49,8 +62,15 @@ bool IsAwaited(const SitesOptions& options, const SiteSummary& site) {
 }
 
 // Returns why the site has not arrived, or an empty string.
-std::string FindObstacle(const SitesOptions& options, const SiteSummary& site, uint64_t revision) {
+std::string FindObstacle(const SitesOptions& options, const GridState& state,
+                         const SiteSummary& site, uint64_t revision) {
   if (site.revision < revision) return fmt::format("has revision {}", site.revision);
+  const int64_t min_report_time = state.unix_seconds - options.max_silence / 1s;
+  if (const ProxyStatus* proxy =
+          FindLaggingProxy(state.sites.at(site.name), revision, min_report_time)) {
+    return fmt::format("has the silent proxy {} at revision {} (see --max-silence)",
+                       Quote(proxy->name), proxy->revision);
+  }
   if (!options.pushed_release) return "";
   const auto push = std::ranges::find(site.pushes, *options.pushed_release, &PushReport::release);
   if (push == site.pushes.end()) return "has not pushed the release";
@@ -58,7 +78,7 @@ std::string FindObstacle(const SitesOptions& options, const SiteSummary& site, u
   return fmt::format("has a push in the state {}", GetPushStateName(push->state));
 }
 
-StatusOr<Outcome> FetchOutcome(const SitesOptions& options, std::optional<uint64_t>& revision) {
+StatusOr<Outcome> FetchOutcome(const SitesOptions& options, WaitTarget& target) {
   ZENITH_ASSIGN_OR_RETURN(GridState state, FetchGridState(options.browse, false));
   Outcome outcome{.sites = SummarizeSites(state)};
   const std::set<std::string> names(options.site_names.begin(), options.site_names.end());
@@ -70,20 +90,23 @@ StatusOr<Outcome> FetchOutcome(const SitesOptions& options, std::optional<uint64
   }
   outcome.state = std::move(state);
   if (!options.waits) return outcome;
+  if (!target.first_origin_revision) target.first_origin_revision = outcome.state.revision;
+  std::optional<uint64_t>& revision = target.revision;
   if (!revision && options.tag) {
-    ZENITH_ASSIGN_OR_RETURN(revision, FindTagRevision(options));
+    ZENITH_ASSIGN_OR_RETURN(revision, FindTagRevision(options, *target.first_origin_revision));
   }
   outcome.awaited_revision = revision = revision.value_or(outcome.state.revision);
   size_t awaited_count = 0;
   for (const SiteSummary& site : outcome.sites) {
     if (!IsAwaited(options, site)) continue;
     ++awaited_count;
-    if (const std::string obstacle = FindObstacle(options, site, *revision); !obstacle.empty())
+    if (const std::string obstacle = FindObstacle(options, outcome.state, site, *revision);
+        !obstacle.empty())
       outcome.obstacles.push_back(Quote(site.name) + " " + obstacle);
   }
   if (names.empty() && awaited_count == 0) outcome.obstacles.emplace_back("no site reports");
-  if (names.empty() && outcome.state.may_lack_sites)
-    outcome.obstacles.emplace_back("the origin is new, and may not know all sites yet");
+  if (outcome.state.may_lack_sites)
+    outcome.obstacles.emplace_back("the origin is new, and may not know all sites and proxies yet");
   return outcome;
 }
 
@@ -186,7 +209,8 @@ Status PrintOutcome(const SitesOptions& options, const Outcome& outcome) {
     if (!options.json) continue;
     nlohmann::json& description = result["sites"].emplace_back(DescribeSite(site, outcome.state));
     if (options.waits)
-      description["arrived"] = FindObstacle(options, site, *outcome.awaited_revision).empty();
+      description["arrived"] =
+          FindObstacle(options, outcome.state, site, *outcome.awaited_revision).empty();
   }
   ZENITH_RETURN_IF_ERROR(
       WriteOutput(options.json ? SerializeJson(result) + "\n" : FormatTable(options, outcome)));
@@ -197,14 +221,14 @@ Status RunSites(const SitesOptions& options) {
   const MonotonicTime start_time = GetMonotonicTime();
   const Duration wait_timeout =
       options.arguments.contains("--timeout") ? options.browse.fetch.timeout : kDefaultWaitTimeout;
-  std::optional<uint64_t> revision = options.revision;
-  StatusOr<Outcome> outcome = FetchOutcome(options, revision);
+  WaitTarget target{.revision = options.revision};
+  StatusOr<Outcome> outcome = FetchOutcome(options, target);
   while (options.waits && GetMonotonicTime() - start_time < wait_timeout &&
          (outcome.ok() ? !outcome->obstacles.empty()
                        : !absl::IsInvalidArgument(outcome.status()) &&
                              !absl::IsUnauthenticated(outcome.status()))) {
     std::this_thread::sleep_for(kPollInterval);
-    outcome = FetchOutcome(options, revision);
+    outcome = FetchOutcome(options, target);
   }
   ZENITH_RETURN_IF_ERROR(outcome.status());
   ZENITH_RETURN_IF_ERROR(PrintOutcome(options, *outcome));
@@ -212,7 +236,7 @@ Status RunSites(const SitesOptions& options) {
   const std::string obstacles = fmt::format("{}", fmt::join(outcome->obstacles, "; "));
   if (!options.waits) return NotFoundError("{}", obstacles);
   return UnavailableError("after {:g} s of waiting for revision {}: {}", ToSeconds(wait_timeout),
-                          *revision, obstacles);
+                          *target.revision, obstacles);
 }
 
 Status ValidateOptions(const SitesOptions& options) {
@@ -249,8 +273,9 @@ void DefineSites(Command& command) {
   command.AddParsedOption("--pushed", "PATH", options->pushed_release, ParseReleasePath,
                           "Also wait until their proxies have pushed this release");
   command.CaptureArguments(options->arguments);
-  command.AddOption("--max-silence", options->max_silence,
-                    "Without --site, wait for no site whose last report is older");
+  command.AddOption(
+      "--max-silence", options->max_silence,
+      "Wait for no proxy, and without --site for no site, whose last report is older");
   command.AddFlag("--json", options->json, "Print the result as JSON");
   command.AddExample("zenith sites http://origin:8000");
   command.AddExample("zenith sites http://replica:8000 --wait --tag production --trust root.pub");

@@ -60,8 +60,10 @@ void PrintServerList(const std::vector<nlohmann::json>& statuses, bool as_json) 
   }
   fmt::print("{:>10} {:>6}  {}\n", "REVISION", "LAG", "URL");
   for (const nlohmann::json& status : statuses) {
-    const std::string problem =
-        FormatStatusValue(status.value("error", status.value("problem", nlohmann::json(""))));
+    std::string problem;
+    for (const char* key : {"error", "problem", "warning"}) {
+      if (problem.empty()) problem = FormatStatusValue(status.value(key, nlohmann::json("")));
+    }
     std::string name = FormatStatusValue(status["url"]);
     if (has_several_repositories)
       name += fmt::format(" ({})", FormatStatusValue(status.value("repository", none)));

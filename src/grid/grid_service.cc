@@ -33,11 +33,13 @@ void CountReport(const char* result) {
 }  // namespace
 
 GridService::GridService(FileSystem& file_system, std::string state_path,
-                         ManifestGetter get_manifest, ObjectLoader load_object)
+                         ManifestGetter get_manifest, ObjectLoader load_object,
+                         BundleFinder find_bundle)
     : file_system_(file_system),
       state_path_(std::move(state_path)),
       get_manifest_(std::move(get_manifest)),
       load_object_(std::move(load_object)),
+      find_bundle_(std::move(find_bundle)),
       table_(LoadStateFile(file_system_, state_path_, DecodeStoredState), GetUnixSeconds()),
       maintenance_thread_(std::bind_front(&GridService::RunMaintenance, this)) {}
 
@@ -85,6 +87,11 @@ HttpResponse GridService::AcceptReport(const std::string& body) {
   if (!report.ok()) {
     CountReport("malformed");
     return MakeTextResponse(400, GetMessage(report.status()));
+  }
+  // A proxy learns of a revision before it learns of the bundles that are new in it.
+  for (PushReport& push : report->status.pushes) {
+    if (push.bundle && push.bundle != find_bundle_(push.release, report->status.revision))
+      push = {push.release, PushState::kFetching};
   }
   const MutexLock lock(mutex_);
   const StatusOr<uint64_t> record_id = table_.AddReport(*std::move(report), now);

@@ -20,9 +20,12 @@ class GridService {
   // Returns the current manifest, or an error unless this origin is the repository's current one.
   // Must not block.
   using ManifestGetter = std::function<StatusOr<Manifest>()>;
+  // See TraceLearner::FindBundle.
+  using BundleFinder =
+      std::function<std::optional<Hash>(std::string_view release, uint64_t revision)>;
 
   GridService(FileSystem& file_system, std::string state_path, ManifestGetter get_manifest,
-              ObjectLoader load_object);
+              ObjectLoader load_object, BundleFinder find_bundle);
   ~GridService();
 
   // Consumes and answers `request`, and returns true, if it concerns sites. Never blocks.
@@ -41,6 +44,7 @@ class GridService {
   const std::string state_path_;
   const ManifestGetter get_manifest_;
   const ObjectLoader load_object_;
+  const BundleFinder find_bundle_;
   std::stop_source stop_source_;
   std::atomic<uint64_t> queued_bytes_ = 0;
 

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/signing.h"
+#include "grid/site_summary.h"
 
 namespace zenith {
 namespace {
@@ -17,6 +18,8 @@ constexpr int64_t kMaxUsageGapSeconds = 3600;
 constexpr int64_t kIntervalsPerRefill = 3;
 constexpr int64_t kMinAbsenceSeconds = 600;
 constexpr int64_t kTimeToleranceSeconds = 3;  // Ages are rounded, and take time to arrive.
+// Stands for the proxies that their site has no room for. Its revision is 0, so no wait passes.
+constexpr char kExcessProxyName[] = "(others)";
 
 int64_t GetReportTime(const std::pair<const std::string, ProxyRecord>& item) {
   return item.second.report_unix_seconds;
@@ -35,13 +38,21 @@ GridTable::GridTable(GridState state, int64_t now)
   RemoveOldRecords(now);
 }
 
-Status GridTable::MakeRoom(const SiteReport& report, int64_t now) {
+Status GridTable::MakeRoom(SiteReport& report, int64_t now) {
   const auto site = state_.sites.find(report.site_name);
   if (site != state_.sites.end()) {
     auto& proxies = site->second.proxies;
     if (proxies.contains(report.status.name)) return OkStatus();
     if (proxies.size() == kMaxProxiesPerSite || proxy_count_ == kMaxProxyCount) {
-      proxies.erase(std::ranges::min_element(proxies, {}, GetReportTime));
+      const auto oldest = std::ranges::min_element(proxies, {}, GetReportTime);
+      if (!IsSilent(oldest->second, now)) {
+        report.status = {.name = kExcessProxyName,
+                         .interval_ms = report.status.interval_ms,
+                         .problem = fmt::format("the origin records only {} proxies of this site; "
+                                                "divide them among several --site names",
+                                                proxies.size())};
+      }
+      if (!proxies.contains(report.status.name)) proxies.erase(oldest);
       return OkStatus();
     }
   } else if (state_.sites.size() == kMaxSiteCount || proxy_count_ == kMaxProxyCount) {
@@ -97,9 +108,12 @@ void GridTable::RemoveOldRecords(int64_t now) {
   });
   proxy_count_ = 0;
   for (auto& site : state_.sites) {
-    const int64_t min_time = GetLastReportTime(site) - kReplacedProxyLifetimeSeconds;
-    std::erase_if(site.second.proxies,
-                  [&](const auto& item) { return GetReportTime(item) < min_time; });
+    const int64_t last_report_time = GetLastReportTime(site);
+    const int64_t min_time = last_report_time - kReplacedProxyLifetimeSeconds;
+    std::erase_if(site.second.proxies, [&](const auto& item) {
+      return GetReportTime(item) < min_time ||
+             (item.first == kExcessProxyName && IsSilent(item.second, last_report_time));
+    });
     proxy_count_ += site.second.proxies.size();
   }
 }

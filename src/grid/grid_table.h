@@ -19,7 +19,8 @@ class GridTable {
   const GridState& GetState(uint64_t revision, int64_t now);
 
  private:
-  Status MakeRoom(const SiteReport& report, int64_t now);
+  // Replaces the status of `report` if its site has no room for another proxy.
+  Status MakeRoom(SiteReport& report, int64_t now);
 
   GridState state_;
   const int64_t start_unix_seconds_;

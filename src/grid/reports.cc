@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kWorkerReportMagic = "ZGW1";
 constexpr std::string_view kSiteReportMagic = "ZGS1";
+// Ends a site's report, after the bundle of each push. An origin of 0.5.0 ignores both.
+constexpr std::string_view kBundleListMagic = "ZGB1";
 constexpr std::string_view kGridStateMagic = "ZGG1";
 // No sum over all proxies overflows.
 constexpr uint64_t kMaxCount = uint64_t{1} << 44;
@@ -219,7 +221,12 @@ std::string EncodeSiteReport(const SiteReport& report, int64_t now) {
   WriteTime(writer, report.usage_begin_unix_seconds, now);
   writer.WriteVarint(report.has_more_uses ? 1 : 0);
   WriteUses(writer, report.uses, now);
-  return WrapMessage(kSiteReportMagic, writer);
+  if (report.status.pushes.empty() || !report.status.pushes.front().bundle)
+    return WrapMessage(kSiteReportMagic, writer);
+  ByteWriter bundles;
+  for (const PushReport& push : report.status.pushes)
+    bundles.WriteHash(push.bundle.value_or(Hash()));
+  return WrapMessage(kSiteReportMagic, writer).append(bundles.bytes()).append(kBundleListMagic);
 }
 
 StatusOr<SiteReport> DecodeSiteReport(std::string_view bytes, int64_t now) {
@@ -232,6 +239,11 @@ StatusOr<SiteReport> DecodeSiteReport(std::string_view bytes, int64_t now) {
                     .usage_begin_unix_seconds = ReadTime(reader, now),
                     .has_more_uses = ReadBool(reader),
                     .uses = ReadUses(reader, kMaxUsesPerReport, now)};
+  const size_t list_size = report.status.pushes.size() * Hash::kSize + kBundleListMagic.size();
+  if (bytes.ends_with(kBundleListMagic) && bytes.size() > list_size) {
+    ByteReader bundles(bytes.substr(bytes.size() - list_size));
+    for (PushReport& push : report.status.pushes) push.bundle = bundles.ReadHash();
+  }
   return FinishDecoding(reader, std::move(report), "site's report");
 }
 

@@ -83,6 +83,8 @@ struct PushReport {
   PushState state = PushState::kComplete;
   uint64_t cached_bytes = 0;
   uint64_t total_bytes = 0;
+  // The trace bundle that was pushed. A report of 0.5.0 and an encoded GridState have none.
+  std::optional<Hash> bundle;
 };
 
 // Each report of a proxy replaces its previous one.

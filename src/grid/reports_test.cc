@@ -155,6 +155,41 @@ TEST_F(ReportsTest, FloodOfSitesOrProxiesDisplacesNoOtherSite) {
   EXPECT_TRUE(origin_->AddReport({"late", {"p1"}}, now_ + 8 * kDay).ok());
 }
 
+TEST_F(ReportsTest, SiteWithTooManyProxiesHasNoRevisionUntilTheExcessIsSilent) {
+  const auto report_from_proxies = [&](size_t count) {
+    for (size_t index = 0; index < count; ++index) ReportFromProxy(proxy_, std::to_string(index));
+  };
+  report_from_proxies(kMaxProxiesPerSite);
+  EXPECT_EQ(GetSite().revision, 7);
+  report_from_proxies(kMaxProxiesPerSite + 1);
+  EXPECT_EQ(GetSite().revision, 0);
+  EXPECT_THAT(GetSite().problems, ElementsAre(testing::HasSubstr("only 64 proxies")));
+  now_ += 600;
+  report_from_proxies(2);
+  origin_->RemoveOldRecords(now_);
+  EXPECT_EQ(FindLaggingProxy(GetState().sites.at("site"), 7, 0), nullptr);
+}
+
+TEST_F(ReportsTest, SilentProxyStillLags) {
+  ReportFromProxy(other_proxy_, "silent", 6);
+  now_ += 600;
+  ReportFromProxy(proxy_);
+  const SiteRecord site = GetState().sites.at("site");
+  EXPECT_NE(FindLaggingProxy(site, 7, kStart), nullptr);
+  EXPECT_EQ(FindLaggingProxy(site, 6, kStart), nullptr);
+  EXPECT_EQ(FindLaggingProxy(site, 7, kStart + 1), nullptr);
+}
+
+TEST_F(ReportsTest, BundlesOfPushesFollowTheFrameOfAReport) {
+  SiteReport report{"site", {.name = "p", .pushes = {{.release = "app"}}}};
+  const std::string released_bytes = EncodeSiteReport(report, kStart);
+  EXPECT_EQ(DecodeSiteReport(released_bytes, kStart).value().status, report.status);
+  report.status.pushes[0].bundle = ComputeHash("bundle");
+  const std::string bytes = EncodeSiteReport(report, kStart);
+  EXPECT_TRUE(bytes.starts_with(released_bytes));
+  EXPECT_EQ(DecodeSiteReport(bytes, kStart).value().status, report.status);
+}
+
 TEST_F(ReportsTest, ExtremeWorkerCannotInvalidateItsProxysReport) {
   for (int index = 0; index < 3; ++index)
     ReportFromWorker(proxy_, {.problem = std::string(9999, '\xff'), .counts = {UINT64_MAX}});

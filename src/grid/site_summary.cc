@@ -10,12 +10,6 @@ namespace {
 constexpr int64_t kMinSilenceSeconds = 60;
 constexpr uint64_t kMissedReportsPerSilence = 6;
 
-bool IsSilent(const ProxyRecord& proxy, int64_t now) {
-  const uint64_t timeout_seconds = kMissedReportsPerSilence * proxy.status.interval_ms / 1000;
-  return now - proxy.report_unix_seconds >
-         std::max(kMinSilenceSeconds, static_cast<int64_t>(timeout_seconds));
-}
-
 std::vector<PushReport> CombinePushes(const std::vector<const ProxyStatus*>& statuses) {
   std::vector<PushReport> pushes;
   absl::flat_hash_map<std::string_view, size_t> indexes_by_release;
@@ -81,6 +75,12 @@ SiteSummary SummarizeSite(const std::string& name, const SiteRecord& site, int64
 
 }  // namespace
 
+bool IsSilent(const ProxyRecord& proxy, int64_t now) {
+  const uint64_t timeout_seconds = kMissedReportsPerSilence * proxy.status.interval_ms / 1000;
+  return now - proxy.report_unix_seconds >
+         std::max(kMinSilenceSeconds, static_cast<int64_t>(timeout_seconds));
+}
+
 std::string_view SiteSummary::GetState(uint64_t newest_revision) const {
   if (is_silent) return "silent";
   return revision < newest_revision ? "behind" : "current";
@@ -92,6 +92,15 @@ std::vector<SiteSummary> SummarizeSites(const GridState& state) {
   for (const auto& [name, site] : state.sites)
     summaries.push_back(SummarizeSite(name, site, state.unix_seconds));
   return summaries;
+}
+
+const ProxyStatus* FindLaggingProxy(const SiteRecord& site, uint64_t revision,
+                                    int64_t min_report_time) {
+  for (const auto& [name, proxy] : site.proxies) {
+    if (proxy.status.revision < revision && proxy.report_unix_seconds >= min_report_time)
+      return &proxy.status;
+  }
+  return nullptr;
 }
 
 std::string FormatStartBucket(std::optional<size_t> bucket) {

@@ -5,6 +5,8 @@
 
 namespace zenith {
 
+bool IsSilent(const ProxyRecord& proxy, int64_t now);
+
 // Only the proxies that still report count, or else the one that reported last.
 struct SiteSummary {
   // Returns "silent", "behind" or "current".
@@ -33,6 +35,11 @@ struct SiteSummary {
 
 // Returns the sites in the order of their names.
 std::vector<SiteSummary> SummarizeSites(const GridState& state);
+
+// Returns a proxy below `revision`, silent or not, that has reported since `min_report_time`, or
+// null.
+const ProxyStatus* FindLaggingProxy(const SiteRecord& site, uint64_t revision,
+                                    int64_t min_report_time);
 
 // Returns text such as "<2s" or ">60s" for a bucket of JobCounts::start_counts, or "-".
 std::string FormatStartBucket(std::optional<size_t> bucket);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "http/manifest_evidence.h"
 #include "origin/pending_manifest.h"
 #include "replica/record_file.h"
 #include "replication/epoch_offer.h"
@@ -29,11 +28,6 @@ Status CheckHeadIsComplete(Repository& repository, bool ignores_lost_objects) {
 }
 
 }  // namespace
-
-bool HasNeverRun(const Repository& repository) {
-  const std::string timestamp_path = repository.directory() + std::string(kTimestampUrlPath);
-  return absl::IsNotFound(repository.file_system().GetFileInfo(timestamp_path).status());
-}
 
 Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, uint64_t revision) {
   if (!file_system.GetFileInfo(GetManifestPath(options.directory)).ok()) {
@@ -65,6 +59,7 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
   record.epoch = epoch;
   record.key_list = repository->GetHead()->manifest.key_list.hash;
   record.role = replication::Role::kOrigin;
+  record.standby_cause = replication::StandbyCause::kNone;
   ZENITH_RETURN_IF_ERROR(WriteNodeRecord(*repository, record));
   repository->MarkCaughtUp();
   LogInfo("the next revision is {}; now start the origin without --next-revision", revision);

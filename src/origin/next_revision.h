@@ -8,9 +8,6 @@
 
 namespace zenith {
 
-// Whether no origin has been ready on `repository`. It writes its timestamp as soon as it is.
-bool HasNeverRun(const Repository& repository);
-
 // Durably reserves the numbers below `revision` in options.directory, which then no longer counts
 // as restored. This is no part of starting the origin, because an option that stayed in a service's
 // configuration would give a later restore the same number.

@@ -80,6 +80,9 @@ Status CheckStandbyOptions(const OriginOptions& options) {
     return InvalidArgumentError(
         "a standby never forces a recovery; remove --standby or --force-recovery");
   }
+  if (options.is_standby && options.is_promoted) {
+    return InvalidArgumentError("--promote ends a server's role as a standby; remove --standby");
+  }
   return OkStatus();
 }
 
@@ -114,7 +117,8 @@ StatusOr<std::unique_ptr<OriginServer>> OriginServer::Start(FileSystem& file_sys
       },
       [&objects = server->repository_->objects()](const ObjectRef& object) {
         return objects.Get(object);
-      });
+      },
+      std::bind_front(&TraceLearner::FindBundle, server->traces_.get()));
   ZENITH_ASSIGN_OR_RETURN(server->http_client_, HttpClient::Create());
   const CopyTargets copy_targets{options.replica_urls, server->http_client_.get(),
                                  std::bind_front(&OriginServer::SignCopyRequest, server.get())};
@@ -162,6 +166,12 @@ Status OriginServer::OpenRepository(FileSystem& file_system, const OriginOptions
   ZENITH_ASSIGN_OR_RETURN(repository_, Repository::Open(&file_system, options.directory));
   if (const auto head = repository_->GetHead()) {
     ZENITH_RETURN_IF_ERROR(CheckSigningKeys(signing_keys_, head->key_list, options));
+  }
+  // Before the index exists, which would make an old mirror's directory look like an origin's.
+  replication::NodeRecord record = MigrateNodeRecord(*repository_);
+  if (options.is_promoted && !options.was_demoted) {
+    record.standby_cause = replication::StandbyCause::kOption;
+    ZENITH_RETURN_IF_ERROR(WriteNodeRecord(*repository_, record));
   }
   ZENITH_ASSIGN_OR_RETURN(
       index_, ContentIndex::Open(file_system, repository_->state_directory() + "/index"));

@@ -30,6 +30,7 @@ struct OriginOptions {
   bool allow_replica_removal = false;
   std::optional<uint64_t> accepted_revision;
   bool is_standby = false;
+  bool is_promoted = false;
   Duration takeover_timeout = replication::kDefaultTakeoverTimeout;
   bool was_demoted = false;
   std::vector<std::string> upstream_urls;  // Normalized.

@@ -6,6 +6,7 @@
 #include <climits>
 
 #include "base/version.h"
+#include "fetch/server_status.h"
 #include "format/wire_fields.h"
 #include "proxy/tuning.h"
 #include "trace/service/state_file.h"
@@ -16,6 +17,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::string_view kStateFileMagic = "ZGP1";
+constexpr Duration kKeyListTimeout = 2s;
 constexpr Duration kMinSaveInterval = 1min;
 constexpr Duration kMaxSaveInterval = 1h;
 // After a longer time without --site, the stored uses no longer cover the period up to now.
@@ -67,7 +69,8 @@ std::vector<PushReport> SelectPushes(std::vector<PushStatus> statuses,
   for (const PushStatus& status : statuses) {
     const size_t index = std::ranges::find(kPushStateNames, status.state) - kPushStateNames.begin();
     const auto state = std::min(PushState(index), PushState::kFailed);
-    pushes.push_back({status.release, state, status.cached_bytes, status.total_bytes});
+    pushes.push_back(
+        {status.release, state, status.cached_bytes, status.total_bytes, status.bundle.hash});
   }
   return pushes;
 }
@@ -108,6 +111,42 @@ SiteReporter::RepositoryPtr SiteReporter::FindRepository(const std::string& url)
   return found == repositories_.end() ? nullptr : *found;
 }
 
+void SiteReporter::MergeRepositories(const RepositoryPtr& first, const RepositoryPtr& second) {
+  auto earlier = std::ranges::find(repositories_, first);
+  auto later = std::ranges::find(repositories_, second);
+  if (earlier == later || earlier == repositories_.end() || later == repositories_.end()) return;
+  if (std::find(earlier, repositories_.end(), second) == repositories_.end())
+    std::swap(earlier, later);
+  (*earlier)->key_lists_by_url.merge((*later)->key_lists_by_url);
+  (*earlier)->activity.RecordUses((*later)->activity.usage().uses());
+  repositories_.erase(later);
+}
+
+void SiteReporter::MergeLaggingUpstreams() {
+  const std::vector<ManifestCache::UpstreamStatus> upstreams = sources_.list_upstreams();
+  std::map<RepositoryPtr, const ManifestCache::UpstreamStatus*> samples;
+  MutexLock lock(mutex_);
+  for (const auto& upstream : upstreams) {
+    const RepositoryPtr repository = FindRepository(upstream.url);
+    if (repository == nullptr || !upstream.revision) continue;
+    if (upstream.last_result.ok() || !samples.contains(repository)) samples[repository] = &upstream;
+  }
+  lock.unlock();
+  for (const auto& [newer, newer_sample] : samples) {
+    for (const auto& [older, older_sample] : samples) {
+      // Only the upstream with the later key list is asked for its predecessors.
+      if (newer_sample->revision <= older_sample->revision || !newer_sample->last_result.ok() ||
+          newer_sample->repository_name != older_sample->repository_name ||
+          !IsSameRepository(http_, {newer_sample->url, newer_sample->manifest_text},
+                            {older_sample->url, older_sample->manifest_text}, kKeyListTimeout)) {
+        continue;
+      }
+      const MutexLock merge_lock(mutex_);
+      MergeRepositories(FindRepository(newer_sample->url), FindRepository(older_sample->url));
+    }
+  }
+}
+
 // Names need not be unique, so two upstreams serve one repository once they have had one key list.
 void SiteReporter::RecordManifest(const std::string& upstream_url, const Manifest& manifest) {
   if (site_name_.empty()) return;
@@ -126,18 +165,11 @@ void SiteReporter::RecordManifest(const std::string& upstream_url, const Manifes
         Repository{manifest.repository_name, {}, SiteActivity(interval_, GetUnixSeconds())}));
   }
   current->key_lists_by_url[upstream_url] = manifest.key_list;
-  RepositoryPtr oldest;
-  for (const RepositoryPtr& other : std::exchange(repositories_, {})) {
+  for (const RepositoryPtr& other : std::list(repositories_)) {
     const bool is_same = std::ranges::any_of(other->key_lists_by_url, [&](const auto& item) {
       return item.second == manifest.key_list && other->name == manifest.repository_name;
     });
-    if (is_same && oldest != nullptr) {
-      oldest->key_lists_by_url.merge(other->key_lists_by_url);
-      oldest->activity.RecordUses(other->activity.usage().uses());
-      continue;
-    }
-    if (is_same) oldest = other;
-    repositories_.push_back(other);
+    if (is_same) MergeRepositories(FindRepository(upstream_url), other);
   }
   is_report_needed_ = true;
   report_needed_.notify_one();
@@ -205,6 +237,9 @@ void SiteReporter::RunReports(const std::stop_token& stop_token) {
       return is_report_needed_;
     });
     is_report_needed_ = false;
+    lock.unlock();
+    MergeLaggingUpstreams();
+    lock.lock();
     const std::list<RepositoryPtr> repositories = repositories_;
     const bool has_changed = std::ranges::any_of(repositories, [](const RepositoryPtr& item) {
       return item->saved_change_count != item->activity.usage_change_count();

@@ -50,6 +50,11 @@ class SiteReporter {
   using RepositoryPtr = std::shared_ptr<Repository>;  // mutex_ guards the object.
 
   RepositoryPtr FindRepository(const std::string& url) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Moves the upstreams and uses of the later of the two into the earlier.
+  void MergeRepositories(const RepositoryPtr& first, const RepositoryPtr& second)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Merges the repositories whose upstreams have different key lists of one chain.
+  void MergeLaggingUpstreams();
   HttpResponse AcceptWorkerReport(const std::string& upstream_url, const HttpRequest& request);
   void RunReports(const std::stop_token& stop_token);
   void SendReport(Repository& repository, const std::stop_token& stop_token);

@@ -5,12 +5,14 @@
 
 #include "base/logging.h"
 #include "base/text.h"
+#include "http/manifest_evidence.h"
 #include "http/url.h"
 #include "replica/epoch_witness.h"
 
 namespace zenith {
 namespace {
 
+using replication::DecodedNodeRecord;
 using replication::NodeRecord;
 using replication::Role;
 
@@ -36,7 +38,8 @@ void ApplyOldFiles(const OldFiles& files, uint64_t head_revision, NodeRecord& re
   if (files.contains("follower") && !record.IsEpochLost()) {
     record.role = record.epoch ? Role::kReplica : Role::kMirror;
   }
-  if (files.contains("mirror")) record.role = Role::kMirror;
+  // An origin of 0.4.0 that recovered on such a directory deleted only the first marker.
+  if (files.contains("follower") && files.contains("mirror")) record.role = Role::kMirror;
   if (files.contains("unverified-epoch")) {
     record.phase = std::min(record.phase, replication::SyncPhase::kUnverified);
   }
@@ -59,29 +62,46 @@ void ApplyOldFiles(const OldFiles& files, uint64_t head_revision, NodeRecord& re
   }
 }
 
-NodeRecord ReadRecord(const Repository& repository, const OldFiles& files) {
+// For a directory of 0.4.0 or earlier. Before 0.4.0, nothing marked that of a follower, but only an
+// origin has an index. The result of `zenith init` has none yet.
+Role InferRole(const Repository& repository, const NodeRecord& record) {
+  const auto head = repository.GetHead();
+  const bool has_index = !absl::IsNotFound(
+      repository.file_system().GetFileInfo(GetStatePath(repository, "index")).status());
+  if (has_index || (head != nullptr && head->manifest.revision == 0 && HasNeverRun(repository)))
+    return Role::kOrigin;
+  return record.epoch ? Role::kReplica : Role::kMirror;
+}
+
+DecodedNodeRecord ReadRecord(const Repository& repository, const OldFiles& files) {
   const std::string path = GetStatePath(repository, "epoch");
   const StatusOr<std::string> text = ReadFile(repository.file_system(), path, kMiB);
   const auto decoded = text.ok() ? replication::DecodeNodeRecord(*text) : text.status();
   const auto head = repository.GetHead();
   NodeRecord record;
+  bool lacks_role = false;
   if (decoded.ok() || absl::IsNotFound(decoded.status())) {
     if (decoded.ok()) record = decoded->record;
-    // Those versions marked every directory but an origin's.
-    if (decoded.ok() ? decoded->has_only_epoch : head != nullptr) record.role = Role::kOrigin;
+    lacks_role = decoded.ok() ? decoded->has_only_epoch : head != nullptr;
+    if (lacks_role) record.role = InferRole(repository, record);
   } else {
     LogError("ignoring the epoch record {}: {}", Quote(path), decoded.status());
     record = replication::MakeLostRecord();
     if (head != nullptr) record.review = {0, head->manifest.revision};
   }
   ApplyOldFiles(files, head ? head->manifest.revision : 0, record);
-  return record;
+  return {record, lacks_role};
 }
 
 }  // namespace
 
 NodeRecord ReadNodeRecord(const Repository& repository) {
-  return ReadRecord(repository, ReadOldFiles(repository));
+  return ReadRecord(repository, ReadOldFiles(repository)).record;
+}
+
+bool HasNeverRun(const Repository& repository) {
+  const std::string timestamp_path = repository.directory() + std::string(kTimestampUrlPath);
+  return absl::IsNotFound(repository.file_system().GetFileInfo(timestamp_path).status());
 }
 
 Status WriteNodeRecord(const Repository& repository, const NodeRecord& record) {
@@ -94,11 +114,11 @@ Status WriteNodeRecord(const Repository& repository, const NodeRecord& record) {
 
 NodeRecord MigrateNodeRecord(const Repository& repository) {
   const OldFiles files = ReadOldFiles(repository);
-  NodeRecord record = ReadRecord(repository, files);
+  auto [record, lacks_role] = ReadRecord(repository, files);
   record.is_witnessed = HasEpochWitness(record);
   // The process may report an epoch that its predecessor stored just before a crash.
   UpdateEpochWitness(record);
-  if (files.empty() || !WriteNodeRecord(repository, record).ok()) return record;
+  if ((files.empty() && !lacks_role) || !WriteNodeRecord(repository, record).ok()) return record;
   FileSystem& file_system = repository.file_system();
   for (const auto& [name, text] : files) {
     file_system.RemoveFile(GetStatePath(repository, name)).IgnoreError();

@@ -17,6 +17,9 @@ Status WriteNodeRecord(const Repository& repository, const replication::NodeReco
 // full disk, they stay valid.
 replication::NodeRecord MigrateNodeRecord(const Repository& repository);
 
+// Whether no origin has been ready on `repository`. It writes its timestamp as soon as it is.
+bool HasNeverRun(const Repository& repository);
+
 // Whether `repository` has a manifest, and is neither a restored copy nor that of a follower.
 bool IsDirectoryIntact(const Repository& repository);
 

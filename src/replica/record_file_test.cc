@@ -40,9 +40,11 @@ TEST_F(RecordFileTest, RecordSurvivesPowerLoss) {
 }
 
 TEST_F(RecordFileTest, MigratesTheFilesOfAReleasedOrigin) {
+  ASSERT_OK(file_system_.CreateDirectories(GetPath("index")));
   EXPECT_EQ(ReadNodeRecord(*repository_), NodeRecord{.role = Role::kOrigin});
   WriteStateFile("epoch", released_record_);
   WriteStateFile("confirmed", "12");
+  WriteStateFile("mirror");
   WriteStateFile("unreviewed", "3 4");
   NodeRecord expected = released_origin_;
   expected.confirmed_revision = 12;
@@ -51,6 +53,13 @@ TEST_F(RecordFileTest, MigratesTheFilesOfAReleasedOrigin) {
   file_system_.SimulatePowerLoss();
   EXPECT_FALSE(file_system_.GetFileInfo(GetPath("unreviewed")).ok());
   EXPECT_EQ(ReadNodeRecord(*repository_), expected);
+}
+
+TEST_F(RecordFileTest, UnmarkedDirectoryWithoutAnIndexStaysAMirror) {
+  ASSERT_OK(repository_->Commit(publisher_.Publish({}), publisher_.GetSyncOptions()));
+  EXPECT_EQ(MigrateNodeRecord(*repository_).role, Role::kMirror);
+  ASSERT_OK(file_system_.CreateDirectories(GetPath("index")));
+  EXPECT_EQ(ReadNodeRecord(*repository_).role, Role::kMirror);
 }
 
 TEST_F(RecordFileTest, MigratesTheFilesOfAReleasedReplica) {
@@ -62,6 +71,7 @@ TEST_F(RecordFileTest, MigratesTheFilesOfAReleasedReplica) {
   WriteStateFile("unverified-epoch");
   EXPECT_EQ(MigrateNodeRecord(*repository_).phase, SyncPhase::kUnverified);
   EXPECT_FALSE(file_system_.GetFileInfo(GetPath("unverified-epoch")).ok());
+  WriteStateFile("follower");
   WriteStateFile("mirror");
   WriteStateFile("first-sync");
   WriteStateFile("discovered-replicas", "http://c\nhttp://d\n");

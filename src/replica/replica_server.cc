@@ -193,6 +193,7 @@ class ReplicaServerImpl final : public ReplicaServer {
     FollowerProgress progress = follower_.GetProgress();
     status.lag_seconds = ToSeconds(progress.lag);
     status.peers = std::move(progress.upstreams);
+    status.warning = DescribeUpstreamFailure(status);
   }
 
   Status GetCatchUpStatus() const {
@@ -271,6 +272,7 @@ class ReplicaServerImpl final : public ReplicaServer {
         .has_tried_every_upstream = progress.has_tried_every_upstream,
         .has_reached_origin = progress.has_reached_origin,
         .has_reached_copy = progress.has_reached_copy,
+        .has_fresh_timestamp = service_.timestamps().HasFreshTimestamp(),
         .is_origin_unreachable = progress.is_origin_unreachable};
     for (const PeerStatus& upstream : progress.upstreams) {
       if (upstream.error.empty()) polled.working_urls.push_back(upstream.url);

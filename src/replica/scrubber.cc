@@ -14,6 +14,8 @@ namespace {
 using namespace replica_tuning;
 
 constexpr uint64_t kMaxMarksFileBytes = 256 * kMiB;
+// A further attempt follows only if a source has failed during the check, and recovered since.
+constexpr int kMaxRepairAttemptCount = 4;
 
 }  // namespace
 
@@ -37,7 +39,9 @@ Scrubber::Scrubber(Repository* repository, ObjectRepairer* repairer, Duration sc
 
 Scrubber::~Scrubber() {
   thread_.join();
-  if (!has_missed_changes_ && is_complete_set_checked_) RecordCleanStop(repository_);
+  const MutexLock lock(unread_mutex_);
+  if (!has_missed_changes_ && is_complete_set_checked_ && unread_objects_.empty())
+    RecordCleanStop(repository_);
 }
 
 void Scrubber::WaitForStartupCheck() const { repository_.WaitForStartupCheck(); }
@@ -59,10 +63,18 @@ StatusOr<CheckReport> Scrubber::CheckHead(bool verify_packs,
   ObjectLease lease(&repository_.leases());
   for (const Reference& root : ListReferences(head->manifest)) lease.Add(root.object.hash);
 
+  Mutex mutex;
+  absl::flat_hash_set<Hash> unread_objects;
   CheckOptions options;
   options.load_object = [&](const ObjectRef& object) {
     StatusOr<std::string> bytes = objects.Get(object);
     if (bytes.ok() && on_loaded) on_loaded(object.hash);
+    const MutexLock lock(mutex);
+    if (bytes.ok()) {
+      unread_objects.erase(object.hash);
+    } else {
+      unread_objects.insert(object.hash);
+    }
     return bytes;
   };
   const auto check_pack = [&](const ObjectRef& pack) -> Status {
@@ -100,16 +112,15 @@ StatusOr<CheckReport> Scrubber::CheckHead(bool verify_packs,
   LogInfo("checked the {} of {} objects: {} repaired, {} still corrupt",
           verify_packs ? "content" : "presence", report.object_count, report.repaired_count,
           report.corrupt_count);
+  const MutexLock lock(unread_mutex_);
+  unread_objects_ = std::move(unread_objects);
   return report;
 }
 
 Status Scrubber::RepairReachable(std::span<const Reference> roots,
                                  const std::function<bool(const Hash&)>& is_ignored) {
   WaitForStartupCheck();
-  DetectCorruption();
   ObjectStore& objects = repository_.objects();
-  if (std::ranges::all_of(objects.ListCorruptObjects(), is_ignored)) return OkStatus();
-
   const auto visit = [&](const Reference& reference) -> StatusOr<std::vector<Reference>> {
     const Hash& hash = reference.object.hash;
     if (objects.IsCorrupt(hash) && !objects.Verify(hash).ok()) {
@@ -120,7 +131,20 @@ Status Scrubber::RepairReachable(std::span<const Reference> roots,
     }
     return ReadReferences(reference);
   };
-  return ObjectWalker(kScrubThreadCount).Walk(roots, visit);
+  for (int attempt = 0; attempt < kMaxRepairAttemptCount; ++attempt) {
+    DetectCorruption();
+    const Status status = std::ranges::all_of(objects.ListCorruptObjects(), is_ignored)
+                              ? OkStatus()
+                              : ObjectWalker(kScrubThreadCount).Walk(roots, visit);
+    if (!HasUncheckedSubtree()) return status;
+  }
+  return UnavailableError("the objects below a repaired catalog are not checked yet");
+}
+
+bool Scrubber::HasUncheckedSubtree() {
+  const MutexLock lock(unread_mutex_);
+  return !std::ranges::all_of(unread_objects_,
+                              std::bind_front(&ObjectStore::IsCorrupt, &repository_.objects()));
 }
 
 void Scrubber::VerifyHeldObject(const Hash& hash) {
@@ -134,8 +158,8 @@ void Scrubber::DetectCorruption() {
   const SweepBlocker sweep_blocker(&repository_.leases());
   const ObjectWatcher::Changes changes = repository_.objects().watcher().TakeChanges();
   for (const Hash& hash : changes.hashes) VerifyHeldObject(hash);
-  if (changes.is_incomplete) {
-    has_missed_changes_ = true;
+  if (changes.is_incomplete) has_missed_changes_ = true;
+  if (changes.is_incomplete || HasUncheckedSubtree()) {
     CheckRepository(/*verify_packs=*/false).IgnoreError();
   }
   // Repair changed objects without checking that they are reachable, which would cost more. Run
@@ -200,10 +224,8 @@ bool Scrubber::RetryRepairs() {
     // `zenith check` may have replaced it.
     has_repaired |= repository_.objects().Verify(hash).ok() || repairer_.RepairMarked(hash).ok();
   }
-  if (!has_repaired) return false;
-  // A repaired catalog may reach further corruption that no check could see so far.
-  CheckRepository(/*verify_packs=*/false).IgnoreError();
-  return true;
+  if (HasUncheckedSubtree()) DetectCorruption();
+  return has_repaired;
 }
 
 void Scrubber::RunStartupCheck() {
@@ -269,7 +291,7 @@ void Scrubber::Run() {
       CheckRepository(/*verify_packs=*/false).IgnoreError();
       next_check_time = now + kDetectionInterval + kCheckPauseFactor * (GetMonotonicTime() - now);
     }
-    if (now >= next_detection_time) {
+    if (now >= next_detection_time || HasUncheckedSubtree()) {
       DetectCorruption();
       next_detection_time = now + kDetectionInterval;
     }

@@ -18,8 +18,9 @@ namespace zenith {
 inline constexpr Duration kDefaultScrubInterval = std::chrono::days(7);
 
 // On its own thread, it:
-//   - checks the presence of every object, and the content of changed ones, at the start and after
-//     a request has failed for an object that is not known to be needed;
+//   - checks the presence of every object, and the content of changed ones, at the start, after
+//     a request has failed for an object that is not known to be needed, and after any repair of a
+//     catalog or extent page that the last check could not read;
 //   - verifies the files that other processes change;
 //   - verifies all content once per `scrub_interval` (zero: never);
 //   - retries failed repairs, and keeps the corruption marks in state/damaged across restarts.
@@ -53,6 +54,9 @@ class Scrubber {
   void RunStartupCheck();
   // Marks and tries to repair the corruption among the files that have changed since the last call.
   void DetectCorruption();
+  // Whether one of `unread_objects_` has lost its corruption mark, so that it may reach corruption
+  // that no check has seen.
+  bool HasUncheckedSubtree();
   void VerifyHeldObject(const Hash& hash);
   // Marks a catalog that it cannot read.
   StatusOr<std::vector<Reference>> ReadReferences(const Reference& reference);
@@ -77,6 +81,9 @@ class Scrubber {
   Mutex detection_mutex_;
   Mutex marks_mutex_;
   std::string saved_marks_ ABSL_GUARDED_BY(marks_mutex_);  // The content of marks_path_.
+  Mutex unread_mutex_;
+  // The objects with references that the last check could neither read nor repair.
+  absl::flat_hash_set<Hash> unread_objects_ ABSL_GUARDED_BY(unread_mutex_);
   PeriodicTask scrub_task_;
   // The watcher has not reported some, so the complete set may list incomplete catalogs.
   std::atomic<bool> has_missed_changes_ = false;

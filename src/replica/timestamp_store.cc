@@ -8,6 +8,9 @@
 namespace zenith {
 namespace {
 
+// Far longer than a timestamp needs to pass through a chain of mirrors.
+constexpr Duration kMaxPropagationTime = std::chrono::minutes(2);
+
 void ReportIssueTime(int64_t unix_seconds) {
   static Gauge& issue_time = GetGauge("zenith_repository_vouched_timestamp_seconds",
                                       "When the origin last vouched for the stored revision.");
@@ -20,6 +23,7 @@ TimestampStore::TimestampStore(const Repository* repository)
     : repository_(*repository), path_(repository->directory() + std::string(kTimestampUrlPath)) {
   OfferTimestamp(ReadFile(GetRealFileSystem(), path_, kMaxTimestampBytes).value_or(""));
   written_bytes_ = bytes_;
+  last_issue_unix_seconds_.reset();
   writer_ = std::jthread(std::bind_front(&TimestampStore::WriteChanges, this));
 }
 
@@ -37,12 +41,28 @@ HttpResponse TimestampStore::BuildResponse() const {
 void TimestampStore::OfferTimestamp(std::string_view bytes) {
   const MutexLock lock(mutex_);
   const auto head = repository_.GetHead();
-  if (head == nullptr || bytes == bytes_) return;
+  if (head == nullptr || (bytes == bytes_ && last_issue_unix_seconds_)) return;
   const StatusOr<SignedTimestamp> timestamp = VerifyTimestamp(bytes, head->text, head->key_list);
-  if (!timestamp.ok() || !selector_.OfferTimestamp(*timestamp, GetMonotonicTime())) return;
+  if (!timestamp.ok()) return;
+  RecordIssueTime(timestamp->issue_unix_seconds);
+  if (!selector_.OfferTimestamp(*timestamp, GetMonotonicTime())) return;
   bytes_ = bytes;
   ReportIssueTime(timestamp->issue_unix_seconds);
   changed_.notify_one();
+}
+
+// The time must have advanced, in case this clock is behind the origin's. In case it is ahead, a
+// late advance suffices.
+void TimestampStore::RecordIssueTime(int64_t unix_seconds) {
+  if (unix_seconds <= last_issue_unix_seconds_) return;
+  const bool has_advanced = std::exchange(last_issue_unix_seconds_, unix_seconds).has_value();
+  has_fresh_timestamp_ |= has_advanced && (unix_seconds > start_unix_seconds_ ||
+                                           GetMonotonicTime() - start_time_ > kMaxPropagationTime);
+}
+
+bool TimestampStore::HasFreshTimestamp() const {
+  const MutexLock lock(mutex_);
+  return has_fresh_timestamp_;
 }
 
 void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys, Duration age) {

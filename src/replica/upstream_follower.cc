@@ -134,7 +134,7 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   upstream.lag_start_time.reset();
   reached_revision_ = std::max(reached_revision_, std::optional(manifest.revision));
   (is_origin ? has_reached_origin_ : has_reached_copy_) = true;
-  RecordSyncTime();
+  if (response.headers.Get(kInstanceHeader) != own_instance_) RecordSyncTime();
   return manifest.revision;
 }
 

@@ -141,6 +141,7 @@ struct UpstreamsPolled {
   bool has_tried_every_upstream = false;
   bool has_reached_origin = false;
   bool has_reached_copy = false;
+  bool has_fresh_timestamp = false;    // The origin has vouched for a stored head since the start.
   bool is_origin_unreachable = false;  // The upstream that has last answered as an origin.
 };
 

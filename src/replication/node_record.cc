@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kRoleNames = {"origin", "replica", "mirror"};
 constexpr std::array<std::string_view, 3> kPhaseNames = {"first-sync", "unverified", "verified"};
+constexpr std::array<std::string_view, 3> kStandbyCauseNames = {"none", "option", "replacement"};
 
 std::string MakeHeader(std::string_view body) {
   return fmt::format("zenith-epoch-record 1 {}\n", ComputeHash(body));
@@ -18,7 +19,7 @@ std::string MakeHeader(std::string_view body) {
 template <typename Enum>
 StatusOr<Enum> DecodeName(const nlohmann::json& value, std::span<const std::string_view> names) {
   const auto found = std::ranges::find(names, value.get<std::string>());
-  if (found == names.end()) return DataLossError("unknown role or phase {}", SerializeJson(value));
+  if (found == names.end()) return DataLossError("unknown name {}", SerializeJson(value));
   return static_cast<Enum>(found - names.begin());
 }
 
@@ -38,6 +39,11 @@ StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
   if (value.contains("review")) {
     record.review = {DecodeNumber(value.at("review").at("own_revision")),
                      DecodeNumber(value.at("review").at("recovered_revision"))};
+  }
+  if (value.contains("standby_cause")) {
+    ZENITH_ASSIGN_OR_RETURN(
+        record.standby_cause,
+        DecodeName<StandbyCause>(value.at("standby_cause"), kStandbyCauseNames));
   }
   value.at("default_name").get_to(record.default_name);
   value.at("discovered_urls").get_to(record.discovered_urls);
@@ -60,6 +66,9 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
                           {"reached_quorum", record.has_reached_quorum}};
   if (record.key_list) value["key_list"] = record.key_list->ToHex();
   if (!record.origin_url.empty()) value["origin_url"] = record.origin_url;
+  if (record.standby_cause != StandbyCause::kNone) {
+    value["standby_cause"] = kStandbyCauseNames[static_cast<size_t>(record.standby_cause)];
+  }
   AddRepositoryIdentity(record.repository, value);
   if (record.review) {
     value["review"] = {{"own_revision", record.review->own_revision},

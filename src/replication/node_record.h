@@ -24,6 +24,13 @@ enum class SyncPhase {
   kVerified,    // An origin has admitted it since.
 };
 
+// Why an origin's directory has last been a standby's. It is kNone once the server has taken over.
+enum class StandbyCause {
+  kNone,
+  kOption,       // The operator's choice, so a start without --standby promotes the server.
+  kReplacement,  // Another origin has replaced it. --promote turns this into kOption.
+};
+
 // Revisions that an origin with an intact directory has found on its replicas. Its device was then
 // rolled back, a second origin has run, or the signing key is stolen.
 struct PendingReview {
@@ -56,6 +63,7 @@ struct NodeRecord {
   uint64_t confirmed_revision = 0;
   bool requires_signatures = false;
   std::optional<PendingReview> review;
+  StandbyCause standby_cause = StandbyCause::kNone;
 
   // Of a replica or mirror.
 

@@ -35,6 +35,13 @@ TEST(NodeRecordTest, KeepsTheAbsenceOfAnEpoch) {
   }
 }
 
+TEST(NodeRecordTest, KeepsTheStandbyCause) {
+  for (const StandbyCause cause : {StandbyCause::kOption, StandbyCause::kReplacement}) {
+    const NodeRecord record{.standby_cause = cause};
+    EXPECT_EQ(DecodeNodeRecord(EncodeNodeRecord(record)).value().record, record);
+  }
+}
+
 TEST(NodeRecordTest, RefusesEveryChangedByte) {
   const std::string text = EncodeNodeRecord(MakeFullRecord());
   for (size_t index = 0; index < text.size(); ++index) {

@@ -1,5 +1,7 @@
 #include "replication/node_status.h"
 
+#include <algorithm>
+
 #include "base/version.h"
 #include "format/manifest.h"
 #include "replication/epoch_offer.h"
@@ -58,6 +60,16 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
 }
 
 }  // namespace
+
+std::string DescribeUpstreamFailure(const NodeStatus& status) {
+  const bool has_working_upstream = std::ranges::any_of(
+      status.peers, [](const PeerStatus& upstream) { return upstream.error.empty(); });
+  for (const PeerStatus& upstream : status.peers) {
+    if (!upstream.error.empty() && (!has_working_upstream || upstream.revision > status.revision))
+      return fmt::format("it cannot sync from {}: {}", upstream.url, upstream.error);
+  }
+  return "";
+}
 
 std::string GenerateNonce() { return EncodeHex(GenerateRandomBytes(16)); }
 

@@ -67,10 +67,14 @@ struct NodeStatus {
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
   double lag_seconds = 0;  // For how long a replica has known of a revision that it lacks.
-  std::string warning;     // Why an origin's confirmations need the operator.
+  std::string warning;     // Why a server that serves cannot do all of its job.
   uint64_t corrupt_object_count = 0;
   uint64_t purge_revision = 0;  // See PurgeSweeper::GetCompletedRevision.
 };
+
+// For a replica. Returns why it cannot follow its upstreams: all of them fail, or one whose later
+// revision it cannot copy. Empty otherwise.
+std::string DescribeUpstreamFailure(const NodeStatus& status);
 
 // The query parameter by which a node tells a fresh response from a cached or replayed one.
 inline constexpr std::string_view kNonceParameter = "nonce";

@@ -41,10 +41,17 @@ Status Recovery::HandleRetryTime() {
 bool Recovery::CanProceed() {
   state_.has_overlap =
       HasQuorumInEach(state_.lists.ListPrevious(), state_.query.responses, HasOverlap);
-  return state_.has_overlap || state_.is_forced;
+  return state_.has_overlap || (state_.is_forced && state_.rejections.empty());
 }
 
 Status Recovery::MakeOverlapError() const {
+  if (state_.is_forced) {
+    const auto& [url, error] = *state_.rejections.begin();
+    return UnavailableError(
+        "--force-recovery omits only replicas that do not answer, and {} has answered; if it is "
+        "gone for good, stop it and restart the origin: {}",
+        url, error);
+  }
   const size_t replica_count = state_.lists.ListPrevious().front().size();
   return UnavailableError(
       "recovery needs all {} replicas{}, or {} that have not restarted since an origin last "
@@ -55,12 +62,15 @@ Status Recovery::MakeOverlapError() const {
 
 Status Recovery::HandleStatuses() {
   if (!TakeResponses(state_.lists.ListPrevious(), HasOverlap)) return OkStatus();
-  if (const NodeResponse* successor = FindRunningSuccessor(origin_)) {
+  if (const NodeResponse* successor = FindSuccessor(origin_)) {
     YieldToSuccessor(origin_, transition_, successor->url, successor->status);
     return OkStatus();
   }
+  state_.rejections.merge(state_.query.rejections);
   const ReplicaUrls queried_urls = ListAllUrls();
   for (const auto& [url, status, other_urls] : state_.query.responses) {
+    state_.rejections.erase(url);
+    for (const std::string& other_url : other_urls) state_.rejections.erase(other_url);
     state_.is_behind |= status.revision > GetHeadRevision();
     const std::optional<Epoch>& epoch = status.epoch;
     if (epoch && state_.proposal && epoch->id == state_.proposal->id) continue;
@@ -105,7 +115,7 @@ Status Recovery::StartAdoption() {
     state_.answered_urls.insert(response.url);
   }
   if (state_.is_following) {
-    KeepConfirmedRevisions(state_);
+    KeepConfirmedRevisions(origin_);
   } else if (state_.lists.WereNumbersReserved()) {
     // An origin without replicas confirmed its revisions alone.
     RejectUnconfirmedRevisions(state_, transition_, GetOverlapRule());

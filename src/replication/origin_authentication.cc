@@ -42,12 +42,12 @@ Status CheckName(const NodeRecord& record, const std::string& url, const NodeSta
 }  // namespace
 
 Status CheckStatusSource(const OriginState& state, const NodeStatus& status) {
+  if (status.role != kReplicaRole) return FailedPreconditionError("the node is no replica");
   if (!status.is_signed && RequiresSignatures(state)) {
     return UnauthenticatedError("{}, or else give the origin --allow-unverified-replicas",
                                 DescribeUnsignedStatus(state.config));
   }
-  return status.role == kReplicaRole ? OkStatus()
-                                     : FailedPreconditionError("the node is no replica");
+  return OkStatus();
 }
 
 void RejectImpostors(NodeRecord& record, StatusQueryResult& query) {
@@ -60,7 +60,7 @@ void RejectImpostors(NodeRecord& record, StatusQueryResult& query) {
     urls.push_back(response.url);
     std::erase_if(urls, [&](const std::string& url) {
       const Status status = CheckName(record, url, response.status);
-      if (!status.ok()) query.errors.push_back(fmt::format("{}: {}", url, status));
+      if (!status.ok()) query.AddResult(url, status);
       return !status.ok();
     });
     if (urls.empty()) continue;

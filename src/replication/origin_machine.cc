@@ -20,6 +20,7 @@ bool IsIntact(const OriginConfig& config, const NodeRecord& record, const Reposi
 void BeginBecomingReady(OriginState& state, Transition& transition) {
   state.phase = kBecomingReady;
   transition.record().role = Role::kOrigin;
+  transition.record().standby_cause = StandbyCause::kNone;
   std::erase_if(transition.record().replica_names, [&](const auto& entry) {
     return std::ranges::count(state.config.replica_urls, entry.first) == 0;
   });
@@ -41,8 +42,7 @@ void Start(OriginState& state, Transition& transition) {
   if (record.review && record.review->recovered_revision <= config.accepted_revision) {
     record.review.reset();
   }
-  if (config.was_demoted || (config.is_standby && !state.is_intact))
-    BecomeStandby(state, transition);
+  if (StartsAsStandby(state)) BecomeStandby(state, transition);
   // Recovery checks the numbering if there are replicas. Unless forced, so does their removal.
   const bool had_replicas = !record.replica_urls.empty();
   if (config.replica_urls.empty() && (!had_replicas || config.is_forced)) {
@@ -233,7 +233,7 @@ void SetOwnEpoch(const OriginState& state, Transition& transition, const Epoch& 
   NodeRecord& record = transition.record();
   record.epoch = epoch;
   record.replica_urls = urls;
-  if (state.is_standby) record.origin_url = state.url;
+  if (record.standby_cause != StandbyCause::kNone) record.origin_url = state.url;
   record.key_list = transition.head()->manifest.key_list.hash;
 }
 
@@ -321,9 +321,12 @@ void AddStatus(const OriginState& state, NodeStatus& status) {
           "--force-recovery";
     }
   }
-  status.warning = state.phase == kLeading && HasUnverifiedMajority(leader)
-                       ? kUnverifiedMajorityWarning
-                       : GetSignatureWarning(state);
+  if (state.phase == kLeading) {
+    status.warning = HasUnverifiedMajority(leader)
+                         ? kUnverifiedMajorityWarning
+                         : GetQuorumWarning(leader, status.revision.value_or(0));
+  }
+  if (status.warning.empty()) status.warning = GetSignatureWarning(state);
   // An unconfirmed purge may be lost, and its content then returns.
   if (!IsConfirmed(state, status.purge_revision)) status.purge_revision = 0;
 }

@@ -75,6 +75,31 @@ bool HoldsNames(const NodeRecord& record, const NodeStatus& status) {
   return !status.is_signed || status.replica_names == record.replica_names;
 }
 
+std::string GetQuorumWarning(const LeaderState& leader, uint64_t head_revision) {
+  const auto find_obstacle = [&](const ReplicaView& replica) -> std::string {
+    if (!replica.status) return replica.error.empty() ? "it has not answered yet" : replica.error;
+    const NodeStatus& status = *replica.status;
+    if (!status.is_serving) return status.error;
+    if (!status.is_voter || MayHaveLostLaterEpoch(leader, replica) ||
+        status.epoch.value_or(Epoch()).id != leader.epoch.id) {
+      return "it is no voter of this origin";
+    }
+    return status.revision < head_revision ? DescribeUpstreamFailure(status) : "";
+  };
+  if (HasQuorum(leader,
+                [&](const ReplicaView& replica) { return find_obstacle(replica).empty(); })) {
+    return "";
+  }
+  std::string warning =
+      fmt::format("no publish is confirmed, which needs {} of the {} replicas",
+                  GetConfirmationQuorum(leader.replicas.size()), leader.replicas.size());
+  for (const ReplicaView& replica : leader.replicas) {
+    if (const std::string obstacle = find_obstacle(replica); !obstacle.empty())
+      warning += fmt::format("; {}: {}", replica.url, obstacle);
+  }
+  return warning;
+}
+
 void UpdateQuorums(OriginState& state, uint64_t head_revision) {
   LeaderState& leader = state.leader;
   NodeRecord& record = state.core.record;

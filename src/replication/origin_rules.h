@@ -52,6 +52,7 @@ std::optional<std::string> FindManifestAfterLostKeyChange(const OriginState& sta
 
 // origin_standby.cc
 
+bool StartsAsStandby(const OriginState& state);
 void BecomeStandby(OriginState& state, Transition& transition);
 // Stops the origin for good, because `status`, of the replica at `url`, has a later epoch.
 void YieldToSuccessor(OriginState& state, Transition& transition, const std::string& url,
@@ -59,11 +60,11 @@ void YieldToSuccessor(OriginState& state, Transition& transition, const std::str
 // Whether the origin becomes a standby if the epoch of `status` replaces its own.
 bool IsDemotedBy(const OriginState& state, const NodeStatus& status);
 // Returns the response of the recovery's query whose epoch a starting origin must not replace.
-const NodeResponse* FindRunningSuccessor(const OriginState& state);
+const NodeResponse* FindSuccessor(const OriginState& state);
 // Whether the responses of this attempt and the earlier ones let a standby take over.
 bool ShouldTakeOver(OriginState& state, const Transition& transition);
 // Removes the responses whose revision too few replicas have reached for it to be confirmed.
-void KeepConfirmedRevisions(RecoveryState& recovery);
+void KeepConfirmedRevisions(OriginState& state);
 // Schedules the standby's next attempt.
 void FinishFollowing(OriginState& state, Transition& transition, const StatusQueryResult& synced);
 
@@ -91,6 +92,8 @@ bool HasQuorumSince(const LeaderState& leader, uint64_t request_id);
 bool CanAdmit(const LeaderState& leader, const ReplicaView& replica);
 // An origin that loses its disk learns from the replicas which servers have confirmed.
 bool HoldsNames(const NodeRecord& record, const NodeStatus& status);
+// Returns why too few replicas could confirm a publish now, or an empty string.
+std::string GetQuorumWarning(const LeaderState& leader, uint64_t head_revision);
 // Establishes an extension, and raises the quorum time and the confirmed revision.
 void UpdateQuorums(OriginState& state, uint64_t head_revision);
 

@@ -25,7 +25,8 @@ bool HasVoterMajority(size_t replica_count, std::span<const NodeResponse> respon
 }
 
 // Returns why the standby could not take over if the origin were lost now, or an empty string.
-std::string DescribeObstacle(const RecoveryState& recovery) {
+std::string DescribeObstacle(const OriginState& state) {
+  const RecoveryState& recovery = *state.recovery;
   if (recovery.lists.HasChanged()) {
     return fmt::format("its --replica options differ from the origin's, [{}]",
                        fmt::join(recovery.lists.ListPrevious().back(), ", "));
@@ -34,11 +35,52 @@ std::string DescribeObstacle(const RecoveryState& recovery) {
   std::erase_if(responses,
                 [](const NodeResponse& response) { return !response.status.origin_silence; });
   if (HasQuorumInEach(recovery.lists.ListPrevious(), responses, HasVoterMajority)) return "";
-  return "no majority of the replicas are voters with a version after 0.4.0; if no origin will "
-         "return, restart this one without --standby";
+  return fmt::format(
+      "no majority of the replicas are voters with a version after 0.4.0; if no origin will "
+      "return, restart this one {}",
+      state.config.is_standby ? "without --standby" : "with --promote");
+}
+
+// Whether the operator has declared that no other origin will return.
+bool IsPromoted(const OriginState& state) {
+  const OriginConfig& config = state.config;
+  return !config.is_standby &&
+         (config.is_forced || state.core.record.standby_cause == StandbyCause::kOption);
+}
+
+// Returns the responses that hold the latest epoch, unless that is this directory's or an earlier
+// one.
+std::vector<const NodeResponse*> ListLaterEpochHolders(const OriginState& state) {
+  const RecoveryState& recovery = *state.recovery;
+  std::optional<Epoch> latest;
+  for (const NodeResponse& response : recovery.query.responses) {
+    const std::optional<Epoch>& epoch = response.status.epoch;
+    if (epoch && (!latest || std::pair(epoch->first_revision, epoch->limit) >
+                                 std::pair(latest->first_revision, latest->limit))) {
+      latest = epoch;
+    }
+  }
+  const auto is_later_than = [&](const std::optional<Epoch>& own) {
+    return !own || (latest->id != own->id && latest->limit > own->replaceable_limit);
+  };
+  std::vector<const NodeResponse*> holders;
+  if (!latest || !is_later_than(recovery.proposal) ||
+      (state.is_intact && !is_later_than(recovery.own_epoch))) {
+    return holders;
+  }
+  for (const NodeResponse& response : recovery.query.responses) {
+    if (CountEpochHolders({&response, 1}, *latest) > 0) holders.push_back(&response);
+  }
+  return holders;
 }
 
 }  // namespace
+
+bool StartsAsStandby(const OriginState& state) {
+  const bool was_replaced = state.core.record.standby_cause == StandbyCause::kReplacement;
+  return state.config.was_demoted || (state.config.is_standby && !state.is_intact) ||
+         (was_replaced && !IsPromoted(state));
+}
 
 void BecomeStandby(OriginState& state, Transition& transition) {
   NodeRecord& record = transition.record();
@@ -48,6 +90,8 @@ void BecomeStandby(OriginState& state, Transition& transition) {
     record.review = {revision, revision};
   }
   if (record.role == Role::kOrigin) record.role = Role::kMirror;
+  record.standby_cause =
+      state.config.is_standby ? StandbyCause::kOption : StandbyCause::kReplacement;
   state.is_standby = true;
   state.is_intact = false;
   state.readiness = UnavailableError("the standby is starting");
@@ -62,6 +106,7 @@ void YieldToSuccessor(OriginState& state, Transition& transition, const std::str
   state.phase = OriginPhase::kReplaced;
   state.is_serving = false;
   state.is_demoted = IsDemotedBy(state, status);
+  if (state.is_demoted) transition.record().standby_cause = StandbyCause::kReplacement;
   state.readiness =
       state.is_demoted
           ? UnavailableError("another origin has taken over replica {}; becoming its standby", url)
@@ -73,24 +118,15 @@ void YieldToSuccessor(OriginState& state, Transition& transition, const std::str
                  std::string(GetMessage(state.readiness)));
 }
 
-const NodeResponse* FindRunningSuccessor(const OriginState& state) {
-  const RecoveryState& recovery = *state.recovery;
-  const std::vector<NodeResponse>& responses = recovery.query.responses;
-  const auto latest = std::ranges::max_element(responses, {}, [](const NodeResponse& response) {
-    const Epoch epoch = response.status.epoch.value_or(Epoch());
-    return std::pair(epoch.first_revision, epoch.limit);
-  });
-  if (state.is_standby || recovery.is_forced || latest == responses.end()) return nullptr;
-  const NodeStatus& status = latest->status;
-  const auto is_later_than = [&](const std::optional<Epoch>& own) {
-    return !own || (status.epoch->id != own->id && status.epoch->limit > own->replaceable_limit);
-  };
-  const bool is_successor = status.epoch && is_later_than(recovery.proposal) &&
-                            (!state.is_intact || is_later_than(recovery.own_epoch));
-  return is_successor && IsDemotedBy(state, status) &&
-                 (state.config.is_standby || !HasLostOrigin(state, status))
-             ? &*latest
-             : nullptr;
+const NodeResponse* FindSuccessor(const OriginState& state) {
+  if (state.is_standby || state.recovery->is_forced) return nullptr;
+  for (const NodeResponse* holder : ListLaterEpochHolders(state)) {
+    const NodeStatus& status = holder->status;
+    // The silence of a replica that no origin has admitted counts only from its own start.
+    const bool is_running = status.is_voter && !HasLostOrigin(state, status);
+    if (IsDemotedBy(state, status) && (is_running || !IsPromoted(state))) return holder;
+  }
+  return nullptr;
 }
 
 bool ShouldTakeOver(OriginState& state, const Transition& transition) {
@@ -111,12 +147,14 @@ bool ShouldTakeOver(OriginState& state, const Transition& transition) {
 }
 
 // A revision that only a minority holds may be forged, or have a key change that gets lost.
-void KeepConfirmedRevisions(RecoveryState& recovery) {
+void KeepConfirmedRevisions(OriginState& state) {
+  RecoveryState& recovery = *state.recovery;
   std::vector<NodeResponse>& responses = recovery.query.responses;
-  recovery.obstacle = DescribeObstacle(recovery);
+  recovery.obstacle = DescribeObstacle(state);
   const auto get_revision = [](const NodeResponse& response) { return response.status.revision; };
   std::ranges::sort(responses, std::greater(), get_revision);
-  const size_t quorum = GetConfirmationQuorum(recovery.lists.configured().size());
+  const size_t quorum =
+      std::max<size_t>(1, GetConfirmationQuorum(recovery.lists.configured().size()));
   const std::optional<uint64_t> revision =
       responses.size() >= quorum ? get_revision(responses[quorum - 1]) : std::nullopt;
   std::erase_if(responses,

@@ -76,6 +76,8 @@ struct RecoveryState {
   std::optional<uint64_t> required_revision;
   std::set<std::string> answered_urls;
   std::set<std::string> answered_instances;
+  // By URL, the error of each replica whose latest reply was rejected. It may hold any revision.
+  std::map<std::string, std::string> rejections;
   bool is_behind = false;
 
   // Of the current attempt.

@@ -13,7 +13,12 @@ void StatusQueryResult::AddResult(const std::string& url, StatusOr<NodeStatus> s
   if (status.ok()) {
     responses.push_back({url, *std::move(status)});
   } else {
-    errors.push_back(fmt::format("{}: {}", url, status.status()));
+    const Status& error = status.status();
+    errors.push_back(fmt::format("{}: {}", url, error));
+    if (absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error) ||
+        absl::IsDataLoss(error) || absl::IsUnimplemented(error)) {
+      rejections[url] = GetMessage(error);
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // The statuses of several nodes, and the quorums that they form.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,6 +22,8 @@ struct StatusQueryResult {
   // One per distinct process, even if several URLs lead to it.
   std::vector<NodeResponse> responses;
   std::vector<std::string> errors;  // One per URL that gave no response.
+  // By URL, those of the errors for which a node has replied, and the reply was not accepted.
+  std::map<std::string, std::string> rejections;
 };
 
 // Whether a replica has lost no epoch since an origin ruled out a successor and admitted it.

@@ -7,8 +7,9 @@
 //     majority are not stale: the stale ones may have formed a quorum with only the origin's copy
 //     left. Statuses are always served, so siblings never wait for each other.
 // A mirror, which confirms nothing and may be unable to reach those replicas, can also rely on an
-// upstream that shows no sign of being stale, or, if it has never reached them, on an intact
-// directory.
+// origin that reaches a quorum, on a timestamp that the origin has issued since the mirror's start,
+// or, if it has never reached them, on an intact directory. Another replica's status proves
+// nothing.
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -19,6 +20,14 @@ namespace zenith::replication {
 namespace {
 
 using Responses = std::span<const NodeResponse>;
+
+// An origin that is cut off from its replicas may have been replaced. It must still be able to fill
+// the new replicas that are to replace those.
+bool ReachesQuorum(const NodeStatus& origin) {
+  const size_t count = std::ranges::count_if(
+      origin.peers, [](const PeerStatus& replica) { return replica.revision.has_value(); });
+  return count >= GetConfirmationQuorum(origin.peers.size());
+}
 
 class CatchUp {
  public:
@@ -90,7 +99,7 @@ class CatchUp {
   bool MayConfirm() const { return transition_.record().role == Role::kReplica; }
 
   bool HoldsManifestOf(const NodeResponse& upstream) const {
-    return AppearsCurrent(upstream.status) &&
+    return IsReadyOrigin(upstream.status) &&
            self().revision >= state_.first_statuses.at(upstream.url).revision;
   }
 
@@ -99,8 +108,8 @@ class CatchUp {
     DiscoverReplicas(state_, status);
     NodeStatus& first = state_.first_statuses[upstream.url];
     const bool is_first = first.instance != status.instance || first.epoch != status.epoch;
-    if (is_first && AppearsCurrent(status)) first = status;
-    if (status.role == kOriginRole && status.epoch && HoldsManifestOf(upstream) &&
+    if (is_first && IsReadyOrigin(status)) first = status;
+    if (status.epoch && HoldsManifestOf(upstream) &&
         status.epoch->limit > attempt_.origin_epoch.value_or(Epoch()).limit) {
       attempt_.origin_epoch = status.epoch;
     }
@@ -143,8 +152,10 @@ class CatchUp {
       return UnavailableError(
           "the epoch record is corrupt; waiting for the origin or its replicas");
     }
-    if (std::ranges::any_of(attempt_.upstream_responses, [&](const NodeResponse& upstream) {
-          return HoldsManifestOf(upstream);
+    if (upstreams.has_fresh_timestamp ||
+        std::ranges::any_of(attempt_.upstream_responses, [&](const NodeResponse& upstream) {
+          return HoldsManifestOf(upstream) &&
+                 (ReachesQuorum(upstream.status) || !transition_.record().has_reached_quorum);
         })) {
       return OkStatus();
     }

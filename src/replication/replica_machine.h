@@ -65,7 +65,7 @@ struct ReplicaState {
   ReplicaUrls known_urls;
   uint64_t known_urls_limit = 0;
   MonotonicTime next_discovery_time;
-  // By URL, the first status of each upstream that showed no sign of being stale. Its latest
+  // By URL, the first status of each upstream that is a ready origin. Its latest
   // revision would be out of reach for as long as publishes follow each other closely.
   std::map<std::string, NodeStatus> first_statuses;
 

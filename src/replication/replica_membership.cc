@@ -85,12 +85,8 @@ void HandleOffers(ReplicaState& state, Transition& transition) {
   }
 }
 
-bool AppearsCurrent(const NodeStatus& status) {
-  return status.is_serving && status.error.empty() &&
-         (status.role == kOriginRole ||
-          std::ranges::any_of(status.peers, [&](const PeerStatus& upstream) {
-            return upstream.error.empty() && upstream.revision >= status.revision;
-          }));
+bool IsReadyOrigin(const NodeStatus& status) {
+  return status.role == kOriginRole && status.is_serving && status.error.empty();
 }
 
 bool HoldEveryConfirmation(size_t replica_count, std::span<const NodeResponse> responses) {
@@ -102,7 +98,7 @@ bool HoldEveryConfirmation(size_t replica_count, std::span<const NodeResponse> r
 void DiscoverReplicas(ReplicaState& state, const NodeStatus& status) {
   const bool is_origin = status.role == kOriginRole;
   // Until an origin has recovered, its list is only what its options say.
-  if (is_origin && !AppearsCurrent(status)) {
+  if (is_origin && !IsReadyOrigin(status)) {
     if (state.known_urls_limit == 0) state.known_urls = status.replica_urls;
     return;
   }

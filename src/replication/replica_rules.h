@@ -19,8 +19,8 @@ void RecordQuorum(NodeRecord& record, std::span<const NodeResponse> responses);
 // current.
 bool RecordResponses(ReplicaState& state, Transition& transition,
                      std::span<const NodeResponse> responses);
-// Whether the node of `status` serves, and shows no sign of lagging.
-bool AppearsCurrent(const NodeStatus& status);
+// Whether `status` is that of an origin that accepts publishes.
+bool IsReadyOrigin(const NodeStatus& status);
 // Unlike the origin, a replica cannot count on the origin's disk when all replicas have answered.
 bool HoldEveryConfirmation(size_t replica_count, std::span<const NodeResponse> responses);
 

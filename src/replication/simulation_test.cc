@@ -80,6 +80,112 @@ TEST(SimulationTest, StandbyIgnoresTheNextRevisionOnOneReplica) {
   EXPECT_EQ(result.confirmed_count, 1);
 }
 
+// Returns the state after the first publish and `choices`, each of which has settled.
+Simulation RunChoices(const Scenario& scenario, std::vector<Choice> choices) {
+  Simulation simulation(&scenario);
+  choices.insert(choices.begin(), {{kWait}, {kPublish}});
+  for (const Choice& choice : choices) {
+    simulation.Apply(choice);
+    simulation.RunFor(1500ms);
+  }
+  return simulation;
+}
+
+// The successor confirms a publish with two replicas, which then lose their disks while it is down.
+TEST(SimulationTest, FormerOriginWaitsForVotersOnAnyDisk) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  for (const Move restart : {kRestart, kRestartEmpty, kRestartRestored}) {
+    const Simulation simulation = RunChoices(scenario, {{kCrash},
+                                                        {kWait},
+                                                        {kPublish, 1},
+                                                        {kCrash, 4},
+                                                        {kPublish, 1},
+                                                        {kCrash, 1},
+                                                        {kCrash, 3},
+                                                        {kRestartEmpty, 2},
+                                                        {kRestartEmpty, 3},
+                                                        {kRestart, 4},
+                                                        {kWait},
+                                                        {restart},
+                                                        {kWait},
+                                                        {kRestart, 1},
+                                                        {kWait},
+                                                        {kPublish, 1}});
+    EXPECT_EQ(simulation.violation(), "");
+    EXPECT_EQ(simulation.GetConfirmedCount(), 4);
+  }
+}
+
+// The replica that remains has missed the takeover, so only the former origin's record shows it.
+TEST(SimulationTest, FormerOriginStaysAStandbyAfterARestart) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const Simulation simulation = RunChoices(scenario, {{kCrash, 4},
+                                                      {kCrash},
+                                                      {kWait},
+                                                      {kRestart},
+                                                      {kCrash},
+                                                      {kPublish, 1},
+                                                      {kCrash, 1},
+                                                      {kCrash, 3},
+                                                      {kRestartEmpty, 2},
+                                                      {kRestartEmpty, 3},
+                                                      {kRestart, 4},
+                                                      {kWait},
+                                                      {kRestart},
+                                                      {kWait},
+                                                      {kRestart, 1},
+                                                      {kWait},
+                                                      {kPublish, 1}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 3);
+}
+
+TEST(SimulationTest, FormerOriginYieldsAlthoughOneReplicaHasLostTheSuccessor) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const Simulation simulation = RunChoices(
+      scenario,
+      {{kCrash}, {kWait}, {kToggleLink, 1, 2}, {kWait}, {kRestart}, {kWait}, {kPublish, 1}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 2);
+}
+
+TEST(SimulationTest, ForcedRecoveryWaitsForAReplicaWhoseStatusItRejects) {
+  const Scenario scenario;
+  const Simulation simulation = RunChoices(scenario, {{kToggleLink, 1, 0},
+                                                      {kToggleLink, 1, 2},
+                                                      {kPublish},
+                                                      {kCrash},
+                                                      {kToggleLink, 1, 0},
+                                                      {kToggleReplicaKey, 2},
+                                                      {kToggleReplicaKey, 3},
+                                                      {kRestartForced},
+                                                      {kCrash, 2},
+                                                      {kCrash, 3},
+                                                      {kWait},
+                                                      {kToggleReplicaKey, 2},
+                                                      {kToggleReplicaKey, 3},
+                                                      {kToggleLink, 1, 2},
+                                                      {kRestart, 2},
+                                                      {kRestart, 3},
+                                                      {kWait},
+                                                      {kPublish}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 3);
+}
+
+// Mirror 4 follows mirror 5, which follows replica 1. All three miss a publish.
+TEST(SimulationTest, MirrorTakesNoIsolatedUpstreamForCurrent) {
+  const Scenario scenario{.replica_count = 5, .first_list = 0b00111};
+  std::vector<Choice> choices;
+  for (const int node : {1, 4, 5}) {
+    for (const int other : {0, 2, 3}) choices.push_back({kToggleLink, node, other});
+  }
+  choices.insert(choices.end(), {{kPublish}, {kRestart, 4}, {kWait}});
+  const Simulation simulation = RunChoices(scenario, choices);
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 2);
+}
+
 TEST(SimulationTest, SurvivesChangesOfTheList) {
   ExpectSafe(Simulate({.moves = ListDiskMoves({kChangeList, kChangeList, kToggleFullDisk}),
                        .replica_count = 4,

@@ -60,6 +60,13 @@ bool TraceLearner::TryHandleRequest(HttpRequest& request, const HttpResponder& r
          store_.TryHandleRequest(request, responder);
 }
 
+std::optional<Hash> TraceLearner::FindBundle(std::string_view release, uint64_t revision) const {
+  if (indexed_revision_ < revision) return std::nullopt;
+  const std::shared_ptr<const VersionedIndex> index = store_.GetIndex();
+  const auto found = index->releases.find(release);
+  return found == index->releases.end() ? std::nullopt : std::optional(found->second.bundle.hash);
+}
+
 void TraceLearner::RunUntilStopped(const std::stop_token& stop_token) {
   for (bool is_stopping = false; !is_stopping; SleepUnlessStopped(kHeadCheckInterval, stop_token)) {
     is_stopping = stop_token.stop_requested();
@@ -82,6 +89,7 @@ void TraceLearner::RunDueTasks(bool is_stopping) {
   if (is_stopping) next_flush_time_ = next_save_time_ = {};
   LogFailure("pass traces to the new revision", FollowHead());
   if (tree_.root == nullptr) return;
+  indexed_revision_ = tree_.revision;
   RunIfDue(next_expiry_time_, std::min(Duration(lifetime_) / 10, kMaxExpiryInterval), [&] {
     mutex_.AssumeHeld();
     table_.RemoveObsoleteTraces();

@@ -29,6 +29,10 @@ class TraceLearner {
   // below `directory`. Returns the number of deleted traces. Blocks.
   StatusOr<size_t> DeleteTraces(const std::string& directory, std::string_view digest);
 
+  // Returns the bundle of `release`, unless it has none or the index has not reached `revision`.
+  // Never blocks.
+  std::optional<Hash> FindBundle(std::string_view release, uint64_t revision) const;
+
  private:
   // What a job's last report did to one release.
   struct Contribution {
@@ -51,6 +55,7 @@ class TraceLearner {
   const std::vector<std::string> recovery_urls_;
   const std::function<bool()> is_ready_;
   std::atomic<bool> is_recovering_ = !recovery_urls_.empty();
+  std::atomic<uint64_t> indexed_revision_ = 0;  // The stored index has all that it has changed.
   std::stop_source stop_source_;
   TraceStore store_{repository_, /*is_origin=*/true};
   const std::string state_path_ = store_.directory() + "/learner";

@@ -180,6 +180,10 @@ void Simulation::Respond(int index, const Delivery& delivery, const Status& erro
     received.status = error;
   } else if (CanReach(index, sender) && !DrawChance(1)) {
     received.status = GetStatus(index);
+    if (IsOrigin(sender) && !received.status->is_signed && nodes_[index].disk.head) {
+      nodes_[sender].required_publishes |=
+          nodes_[index].disk.head->publishes & confirmed_publishes_;
+    }
   }
   Schedule(sender, DrawDelay(), Event(std::move(received)));
 }
@@ -197,7 +201,7 @@ NodeStatus Simulation::GetStatus(int index) const {
     AddStatus(*node.origin, status);
   } else {
     AddStatus(*node.replica, status);
-    status.is_signed = true;
+    status.is_signed = node.has_replica_key;
     status.origin_silence = GetOriginSilence(*node.replica, now_ + node.clock_offset);
     status.peers = node.upstreams;
     status.missing_object = node.missing_object;

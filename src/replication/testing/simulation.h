@@ -34,7 +34,8 @@ enum class Move {
   kToggleFullDisk,
   kLoseObject,  // That of the publish `argument`.
   kToggleReadErrors,
-  kWait,  // For longer than a takeover takes.
+  kToggleReplicaKey,  // Without it, a replica does not sign its status.
+  kWait,              // For longer than a takeover takes.
   // A thief of the signing key gives a replica a revision: with the next number if `argument` is 1,
   // and otherwise with one that no epoch reserves.
   kForgeRevision,
@@ -100,7 +101,10 @@ class Simulation {
     bool is_isolated = false;
     bool is_disk_full = false;
     bool has_read_errors = false;
+    bool has_replica_key = true;
     bool is_stale = false;  // As in the fault assumption.
+    MonotonicTime start_time;
+    MonotonicTime timestamp;  // Of a replica: when an origin last vouched for its head.
     std::optional<Hash> missing_object;
     std::vector<PeerStatus> upstreams;
     UpstreamsPolled progress;

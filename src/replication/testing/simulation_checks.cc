@@ -31,6 +31,7 @@ constexpr std::array kMoveNames = {"publish",
                                    "toggle full disk",
                                    "lose object",
                                    "toggle read errors",
+                                   "toggle replica key",
                                    "wait",
                                    "forge revision"};
 static_assert(kMoveNames.size() == static_cast<size_t>(kForgeRevision) + 1);
@@ -49,7 +50,8 @@ void MixDisk(uint64_t& hash, const SimulatedDisk& disk) {
              disk.objects, disk.is_restored_copy, static_cast<uint64_t>(record.role),
              static_cast<uint64_t>(record.phase), epoch.first_revision, epoch.limit,
              epoch.replaceable_limit, epoch.last_revision.value_or(-1), record.confirmed_revision,
-             record.is_witnessed, record.key_list.value_or(Hash()).GetPrefix()});
+             record.is_witnessed, record.standby_cause == StandbyCause::kReplacement,
+             record.key_list.value_or(Hash()).GetPrefix()});
   for (const std::string& url : record.replica_urls) Mix(hash, {std::stoul(url)});
 }
 
@@ -90,10 +92,11 @@ void Simulation::CheckNode(int index, bool was_available) {
       node.is_stale = node.disk.head->is_forged;
     }
     // docs/known-issues.md lists the exceptions.
-    const bool is_exempt = replica.core.record.role == Role::kMirror ||
-                           std::ranges::any_of(std::array{kRestartRolledBack, kRestartForced,
-                                                          kRotateKey, kChangeList, kForgeRevision},
-                                               std::bind_front(&Simulation::HasHappened, this));
+    const bool is_exempt =
+        !(replica.core.record.role == Role::kReplica || replica.core.record.has_reached_quorum) ||
+        std::ranges::any_of(
+            std::array{kRestartRolledBack, kRestartForced, kRotateKey, kChangeList, kForgeRevision},
+            std::bind_front(&Simulation::HasHappened, this));
     if (has_become_available && !is_exempt && (node.required_publishes & ~publishes) != 0) {
       Report("a restarted replica serves a manifest that lacks a confirmed publish");
     }
@@ -130,6 +133,7 @@ void Simulation::EndFaults() {
   for (int index = 0; index < std::ssize(nodes_); ++index) {
     Node& node = nodes_[index];
     node.is_isolated = node.is_disk_full = node.has_read_errors = false;
+    node.has_replica_key = true;
     node.cut_links = 0;
     if (!IsOrigin(index) && node.process == 0) Start(index);
   }
@@ -176,6 +180,9 @@ void Simulation::CheckProgress(Move origin_fault) {
   for (int index = 0; IsOrigin(index); ++index) Crash(index);
   // The replicas must not take the last origin for a running one.
   if (scenario_->has_standby) RunFor(kDefaultTakeoverTimeout);
+  // --promote
+  if (scenario_->has_standby)
+    nodes_[latest_origin_].disk.record.standby_cause = StandbyCause::kOption;
   Start(latest_origin_, {});
   if (nodes_[latest_origin_].origin->phase == OriginPhase::kNeedsNextRevision) return;
   const int index = latest_origin_;

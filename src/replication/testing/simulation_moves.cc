@@ -148,7 +148,9 @@ void Simulation::Start(int index, OriginConfig config) {
   Node& node = nodes_[index];
   const SimulatedDisk& disk = node.disk;
   node.process = next_id_++;
-  node.required_publishes = IsOrigin(index) || !disk.record.epoch ? 0 : confirmed_publishes_;
+  node.start_time = now_;
+  const bool knows_replicas = disk.record.epoch || disk.record.has_reached_quorum;
+  node.required_publishes = !IsOrigin(index) && knows_replicas ? confirmed_publishes_ : 0;
   if (IsOrigin(index)) {
     config.allows_replica_removal = config.has_replica_key = true;
     config.is_restored_copy = disk.is_restored_copy;
@@ -247,6 +249,9 @@ void Simulation::Apply(const Choice& choice) {
       break;
     case kToggleReadErrors:
       node.has_read_errors = !node.has_read_errors;
+      break;
+    case kToggleReplicaKey:
+      node.has_replica_key = !node.has_replica_key;
       break;
     case kWait:
       return RunFor(2 * kDefaultTakeoverTimeout);

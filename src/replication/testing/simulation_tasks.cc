@@ -148,9 +148,16 @@ void Simulation::PollUpstreams(int index) {
     }
     node.upstreams.push_back({url, upstream.disk.head->number()});
     progress.working_urls.push_back(url);
+    if (node.disk.head == upstream.disk.head && (upstream.replica || IsAvailable(other))) {
+      node.timestamp =
+          std::max(node.timestamp,
+                   upstream.replica ? upstream.timestamp
+                                    : upstream.origin->leader.quorum_time - upstream.clock_offset);
+    }
     (upstream.origin ? progress.has_reached_origin : progress.has_reached_copy) = true;
   }
   progress.has_tried_every_upstream = true;
+  progress.has_fresh_timestamp = node.timestamp > node.start_time;
   Dispatch(index, progress);
 }
 
