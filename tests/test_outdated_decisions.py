@@ -13,7 +13,8 @@ from harness import run_zenith, wait_until, write_tree
 from harness.browsing import run_reader_command
 from harness.cvmfs_repository import CvmfsRepository
 from harness.fault_relay import (
-    COMMIT_REQUEST_TYPE, CONFIRM_REQUEST_TYPE, PURGE_REQUEST_TYPE, UPLOAD_REQUEST_TYPE, FaultRelay,
+    ABORT_REQUEST_TYPE, COMMIT_REQUEST_TYPE, CONFIRM_REQUEST_TYPE, PURGE_REQUEST_TYPE,
+    UPLOAD_REQUEST_TYPE, FaultRelay,
 )
 from harness.replication import EXIT_UNCONFIRMED, publish_unconfirmed
 from harness.repositories import destroy_disk, list_root, wait_until_ready
@@ -201,9 +202,14 @@ def test_upload_that_arrives_after_the_confirmation_is_refused(app_cluster, tmp_
         assert b"session has ended" in connection.getresponse().read()
 
 
-def test_finished_sessions_keep_no_threads(app_cluster):
-    for index in range(20):
-        app_cluster.run_publisher_command("tag", f"tag{index}")
+def test_finished_and_abandoned_sessions_keep_no_threads(app_cluster, tmp_path):
+    def drop_abort(_):
+        raise ConnectionResetError()
+
+    source = write_tree(tmp_path / "source", {"tool": LARGE_CONTENT})
+    run_around(app_cluster, ABORT_REQUEST_TYPE, drop_abort, "publish", source, "--path=next",
+               "--symlink=link=absent", expected_exit_code=1)
+    assert app_cluster.origin.get_metric("zenith_origin_sessions") == 1
     task_directory = Path(f"/proc/{app_cluster.origin.process.pid}/task")
 
     def has_verifier_thread():

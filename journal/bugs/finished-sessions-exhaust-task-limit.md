@@ -14,7 +14,7 @@ Each finished session had a verifier with a thread. Only a new session removed e
 
 ## Fix
 
-A finished session has no verifier, and a timer removes expired sessions.
+A finished session has no verifier, and a timer removes expired sessions. It also ends the idle threads of the others, whose publishers may have died.
 
 ## Cost
 
@@ -22,4 +22,4 @@ One thread.
 
 ## Tests
 
-`test_finished_sessions_keep_no_threads` in tests/test_outdated_decisions.py.
+`test_finished_and_abandoned_sessions_keep_no_threads` in tests/test_outdated_decisions.py.

@@ -23,7 +23,7 @@ using State = CommitReply::State;
 constexpr std::chrono::milliseconds kMaxRequestWait{2'000};
 constexpr std::chrono::seconds kMaxIndexWait{10};
 constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
-constexpr std::chrono::seconds kSessionExpiryInterval{10};
+constexpr std::chrono::seconds kSessionExpiryInterval{2};
 
 // The catalogs that a publish has verified are rarely needed again.
 constexpr uint64_t kIdleCatalogCacheBytes = 4 * kMiB;
@@ -362,6 +362,7 @@ StatusOr<std::string> PublishService::DeleteTraces(const PublishSession& session
 void PublishService::ExpireSessions(const std::stop_token& stop_token) {
   while (SleepUnlessStopped(kSessionExpiryInterval, stop_token)) {
     sessions_.RemoveExpiredSessions(GetMonotonicTime());
+    for (const auto& uploads : sessions_.ListUploads()) uploads->verifier->ReleaseIdleThreads();
   }
 }
 

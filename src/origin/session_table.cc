@@ -86,6 +86,15 @@ void SessionTable::RemoveExpiredSessions(MonotonicTime now) {
   ReportSessionCount();
 }
 
+std::vector<std::shared_ptr<SessionUploads>> SessionTable::ListUploads() {
+  std::vector<std::shared_ptr<SessionUploads>> uploads;
+  const MutexLock lock(mutex_);
+  for (const auto& [id, slot] : slots_) {
+    if (slot.session->uploads != nullptr) uploads.push_back(slot.session->uploads);
+  }
+  return uploads;
+}
+
 void SessionTable::ReportSessionCount() const {
   static Gauge& sessions = GetGauge("zenith_origin_sessions", "Publishes in progress.");
   sessions.Set(static_cast<double>(std::ranges::count_if(

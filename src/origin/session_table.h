@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/lru_cache.h"
@@ -61,6 +62,7 @@ class SessionTable {
 
   void RemoveSession(const std::string& session_id);
   void RemoveExpiredSessions(MonotonicTime now);
+  std::vector<std::shared_ptr<SessionUploads>> ListUploads();
 
  private:
   static constexpr Duration kFinishedTimeout = std::chrono::minutes(5);

@@ -66,20 +66,26 @@ TreeVerifier::TreeVerifier(Repository& repository, const ContentStorage& storage
     : repository_(repository),
       storage_(storage),
       file_threads_(file_threads),
-      lease_(std::make_unique<ObjectLease>(&repository.leases())),
-      catalog_threads_("verify-catalog", std::clamp(GetCoreCount(), 2, 16), kMaxCatalogCount) {}
+      lease_(std::make_unique<ObjectLease>(&repository.leases())) {}
 
 TreeVerifier::~TreeVerifier() {
   stop_source_.request_stop();
-  catalog_threads_.WaitUntilIdle();
+  MutexLock lock(mutex_);
+  while (running_count_ > 0) became_idle_.wait(lock);
   lease_.reset();  // The requested sweep skips leased packs.
   // A commit removes its packs from the purge list, so a listed pack was uploaded without one.
   const auto head = repository_.GetHead();
   const auto is_purged = [&](const ObjectRef& object) {
     return IsPackPurged(storage_.reader, head->manifest, object.hash).value_or(true);
   };
-  const MutexLock lock(mutex_);
   if (std::ranges::any_of(present_objects_, is_purged)) repository_.RequestPurgeSweep();
+}
+
+void TreeVerifier::ReleaseIdleThreads() {
+  std::unique_ptr<ThreadPool> released;
+  // A request may hold the lock while it waits for a thread.
+  const MutexLock lock(mutex_, std::try_to_lock);
+  if (lock.owns_lock() && running_count_ == 0) released = std::move(catalog_threads_);
 }
 
 StatusOr<bool> TreeVerifier::LeaseObject(const ObjectRef& object) {
@@ -190,7 +196,11 @@ Status TreeVerifier::ScheduleCatalog(const ObjectRef& catalog) {
   }
   state.is_running = true;
   ++running_count_;
-  catalog_threads_.Submit([this, catalog] { RunCatalogTask(catalog); });
+  if (catalog_threads_ == nullptr) {
+    catalog_threads_ = std::make_unique<ThreadPool>(
+        "verify-catalog", std::clamp(GetCoreCount(), 2, 16), kMaxCatalogCount);
+  }
+  catalog_threads_->Submit([this, catalog] { RunCatalogTask(catalog); });
   return OkStatus();
 }
 

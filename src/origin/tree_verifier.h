@@ -56,6 +56,9 @@ class TreeVerifier {
   // Call once the verified `root_catalogs` are committed: lets other publishes reuse their packs.
   void MarkTreesCommitted(std::span<const ObjectRef> root_catalogs);
 
+  // Ends its threads if they are idle, since the publisher may have died. Does not wait for work.
+  void ReleaseIdleThreads();
+
  private:
   struct CatalogState {
     bool is_running = false;
@@ -99,7 +102,8 @@ class TreeVerifier {
       ABSL_GUARDED_BY(mutex_);  // By absent object.
 
   // Not shared, so that a small publish never queues behind the catalogs of a large one.
-  ThreadPool catalog_threads_;
+  std::unique_ptr<ThreadPool> catalog_threads_
+      ABSL_GUARDED_BY(mutex_);  // Null while it is not needed.
 };
 
 }  // namespace zenith
