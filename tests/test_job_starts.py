@@ -148,6 +148,16 @@ def test_pilot_without_an_environment_does_not_go_back_after_losing_its_cache(
     assert "would go back to 1" in start_pilot()
 
 
+def test_user_s_mount_on_a_renamed_host_does_not_go_back_after_losing_its_cache(
+        cluster, node):  # noqa: F811
+    move_tag_to_new_revision(cluster)
+    job = (f"{USER} zenith exec {cluster.origin.url} --trust root.pub --tag stable --at /mnt/sw "
+           f"--cache /tmp/cache -- {READ}")
+    assert node.run(f"mount -t tmpfs tmpfs /tmp; {job}") == "second release"
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    assert "would go back to 1" in run_script(node, f"hostname renamed; rm -r /tmp/cache; {job}")
+
+
 def test_every_call_site_is_reached_by_a_launcher():
     pattern = re.compile(r'\b(Select(Job)?Revision|MountRevisions)\(|"pin"')
     sources = PROJECT_ROOT / "src"

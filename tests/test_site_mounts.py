@@ -7,6 +7,7 @@ import pytest
 
 from harness import wait_until
 from harness.fault_relay import FaultRelay
+from harness.shell import Shell
 from test_pinned_jobs import CALLERS, start_job
 
 READ_SITE_FILE = "cat /mnt/sw/app/site/file"
@@ -109,3 +110,32 @@ def test_job_gets_the_live_revision_while_the_catalogs_of_the_newest_are_missing
     job = f"zenith run /mnt/sw -- {READ_SITE_FILE} /mnt/sw/.zenith/revision 2>errors"
     assert node.run(job) == "local 2"
     assert "new jobs get revision 2" in node.run("cat errors")
+
+
+@pytest.mark.parametrize("covered_path", ["site", "site/inner"])
+def test_job_that_starts_in_an_outage_never_follows_a_link_past_the_site_s_mount(
+        start_worker_node, covered_path):
+    node = start_worker_node()
+    # With this many files, each revision of the release has its own catalog.
+    files = {f"file{index}": "" for index in range(3000)}
+    files |= {"default/file": "default", "default/inner/file": "default", "default/other": "other"}
+    node.cluster.publish(files | {"site": Path("default")}, "/release")
+    node.cluster.publish(files | {"site/inner/file": "default"}, "/release", "--force")
+    node.run("umount /mnt/sw")
+    node.mount_repository(options="--timeout 4s")
+    path = f"/mnt/sw/release/{covered_path}"
+    node.run(f"""
+        mount -t tmpfs tmpfs {path}; echo local >{path}/file
+        cat /mnt/sw/.zenith/revisions/2/.zenith/revision
+    """)
+    node.cluster.origin.stop()
+    with Shell(*node.command_prefix, *"zenith run /mnt/sw --revision 2 --".split()) as job:
+        node.cluster.origin.start()
+        wait_until(lambda: node.run(
+            "cat /mnt/sw/.zenith/revisions/2/release/default/other 2>&1 || :") == "other")
+        read_outside_job = "cat /mnt/sw/.zenith/revisions/2/release/site/other 2>&1 || :"
+        assert "No such file" not in node.run(read_outside_job)
+        output = job.run(f"cat {path}/file")
+        assert output == "local" or covered_path != "site" and "Input/output error" in output
+        node.run(f"umount {path}")
+    assert node.run(read_outside_job) == "other"

@@ -260,6 +260,10 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           tree.FindChild(parent.path, directory, request.GetName()));
+  if (pinned_trees_.TryRefuseHiddenSymlink(request, parent, directory) ||
+      pinned_trees_.TryHideSymlink(request, parent, entry)) {
+    return OkStatus();
+  }
   if (entry != nullptr) {
     context_.listing_preloader().ObserveLookup(request, parent, *directory->listing, call.reader());
   }
@@ -301,6 +305,7 @@ Status RequestDispatcher::GetAttributes(const Request& request, const Node& node
   }
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
                           context_.GetTreeView(node, call).FindDirectoryOrObstacle(node.path));
+  if (pinned_trees_.TryRefuseHiddenSymlink(request, node, entry)) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
                           walks_.TrySendDirectoryAttributes(request, node, entry, call));
   return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);

@@ -135,6 +135,26 @@ StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const st
   return file;
 }
 
+// Returns the names that this machine has had before `host_name`, and records that. A home
+// directory cannot hold them, because other machines may share it.
+std::vector<std::string> UpdateHostNames(const std::string& host_name) {
+  constexpr size_t kMaxNameCount = 4;
+  const StatusOr<std::string> directory = PrepareUserDirectory("/var/tmp", "zenith");
+  if (!directory.ok()) return {};
+  const StatusOr<FileDescriptor> file = OpenOrCreateFile(*directory, "host-names", O_RDWR);
+  if (!file.ok()) return {};
+  const std::string old_text = ReadSectors(*file);
+  std::vector<std::string> names;
+  for (const std::string_view name : SplitText(old_text, '\n')) {
+    if (!name.empty() && name != host_name && names.size() < kMaxNameCount)
+      names.emplace_back(name);
+  }
+  std::string text = fmt::format("{}\n{}", host_name, fmt::join(names, "\n"));
+  text.resize(kSectorBytes, '\n');
+  if (text != old_text) WriteSector(*file, text);
+  return names;
+}
+
 }  // namespace
 
 StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions& options,
@@ -163,13 +183,21 @@ StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions
   const std::string mount_key =
       fmt::format("{}{}{} {}", Quote(mount_point), is_pilot ? Quote(cache_path.string()) : "",
                   is_pilot && is_store ? options.mount_id : "", options.tag);
-  const Hash host_hash = ComputeHash(fmt::format("{} {}", host.nodename, mount_key));
+  const auto get_host_hash = [&](std::string_view host_name) {
+    return ComputeHash(fmt::format("{} {}", host_name, mount_key)).ToHex();
+  };
   // The directory of the host's root belongs to one machine, which may be renamed.
-  const Hash list_hash = geteuid() == 0 && !is_pilot ? ComputeHash(mount_key) : host_hash;
+  const bool is_local = geteuid() == 0 && !is_pilot;
+  const std::string host_hash = get_host_hash(host.nodename);
+  const std::string list_name = (is_local ? ComputeHash(mount_key).ToHex() : host_hash) + ".list";
+  std::vector<std::string> other_list_names = {host_hash + ".last"};
+  if (!is_local) {
+    for (const std::string& host_name : UpdateHostNames(host.nodename))
+      other_list_names.push_back(get_host_hash(host_name) + ".list");
+  }
   // Up to version 0.5.0, all mounts of a cache had one record.
   const std::string shared_name = is_store ? "" : ComputeHash(cache_key).ToHex();
-  if (const Status status = floor->OpenRecordList(list_hash.ToHex() + ".list",
-                                                  host_hash.ToHex() + ".last", shared_name);
+  if (const Status status = floor->OpenRecordList(list_name, other_list_names, shared_name);
       !status.ok()) {
     LogWarning("with another --cache or --trust, this mount may go back: {}", status);
   }
@@ -183,7 +211,8 @@ Status RevisionFloor::OpenRecord(const StatusOr<std::string>& directory) {
   return OkStatus();
 }
 
-Status RevisionFloor::OpenRecordList(const std::string& list_name, const std::string& pointer_name,
+Status RevisionFloor::OpenRecordList(const std::string& list_name,
+                                     const std::vector<std::string>& other_list_names,
                                      const std::string& shared_name) {
   const auto file_system = MakeConfinedFileSystem(directory_);
   Status status;
@@ -194,14 +223,17 @@ Status RevisionFloor::OpenRecordList(const std::string& list_name, const std::st
     return text.value_or("");
   };
   const std::string list = read_file(list_name);
-  const std::string last_name = read_file(pointer_name);
+  std::string other_lists = name_;
+  for (const std::string& other_name : other_list_names)
+    other_lists += "\n" + read_file(other_name);
   std::vector<std::string_view> names = SplitText(list, '\n');
-  for (const std::string& name : {last_name, name_}) {
+  for (const std::string_view name : SplitText(other_lists, '\n')) {
+    if (!Hash::FromHex(name).ok() || std::ranges::count(names, name) > 0) continue;
     // The separator comes first, so that a torn append does not affect the next one.
-    if (Hash::FromHex(name).ok() && std::ranges::count(names, name) == 0)
-      unlisted_names_ += "\n" + name;
+    unlisted_names_ += fmt::format("\n{}", name);
+    names.push_back(name);
   }
-  names.insert(names.end(), {last_name, shared_name});
+  names.push_back(shared_name);
   for (const std::string_view name : names) {
     if (name != name_ && Hash::FromHex(name).ok()) earlier_records_.emplace(name, read_file(name));
   }

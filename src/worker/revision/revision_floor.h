@@ -39,9 +39,11 @@ class RevisionFloor {
   RevisionFloor() = default;
 
   Status OpenRecord(const StatusOr<std::string>& directory);
-  // Reads the records in the list `list_name`, and the one in `pointer_name`, where version 0.4.0
-  // names the mount point's last record. Also reads `shared_name`, unless that is empty.
-  Status OpenRecordList(const std::string& list_name, const std::string& pointer_name,
+  // Reads the records in the list `list_name`, and `shared_name` unless that is empty. The list
+  // gets those of `other_list_names`: of an earlier host name, or where version 0.4.0 names the
+  // mount point's last record.
+  Status OpenRecordList(const std::string& list_name,
+                        const std::vector<std::string>& other_list_names,
                         const std::string& shared_name);
   // Returns the numbers that all records that count had in Open, by name.
   std::map<std::string, uint64_t> ListInitialNumbers(const KeyList& key_list) const;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "pin/mount_info.h"
 #include "worker/fuse/thread_inspection.h"
 
@@ -59,6 +61,16 @@ Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const
                                    Quote(mount.mount_point), kProblemSuffix);
   }
   return OkStatus();
+}
+
+bool HasMountAtOrBelow(uint32_t pid, dev_t device_number, const std::string& path) {
+  const MountTable table = ParseMountTable(ReadProcessFile(pid, "mountinfo"));
+  return std::ranges::any_of(table, [&](const MountInfo& mount) {
+    std::string covered = "/" + GetCoveredPath(table, mount, device_number).value_or("") + "/";
+    if (const std::string prefix = fmt::format("{}/", kRevisionsRoot); covered.starts_with(prefix))
+      covered.erase(0, covered.find('/', prefix.size()));
+    return covered.starts_with("/" + path + "/");
+  });
 }
 
 bool IsCoveredFileProblem(std::string_view problem) { return problem.ends_with(kProblemSuffix); }

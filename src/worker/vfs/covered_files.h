@@ -12,6 +12,9 @@ namespace zenith {
 // published files. `device_number` is the mount's. May block.
 Status CheckCoveredFiles(const MountContext& context, dev_t device_number, const Revision& next);
 
+// True if process `pid` has a mount at or below `path` of any tree of the mount `device_number`.
+bool HasMountAtOrBelow(uint32_t pid, dev_t device_number, const std::string& path);
+
 // Returns true if `problem`, from a mount's status, is such a failure. It stops no job.
 bool IsCoveredFileProblem(std::string_view problem);
 

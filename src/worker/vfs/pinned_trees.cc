@@ -1,9 +1,12 @@
 #include "worker/vfs/pinned_trees.h"
 
+#include <unistd.h>
+
 #include <cerrno>
 
 #include "pin/mount_info.h"
 #include "worker/fuse/thread_inspection.h"
+#include "worker/vfs/covered_files.h"
 
 namespace zenith {
 
@@ -87,6 +90,25 @@ bool PinnedTrees::TryKeepDirectory(const Request& request, const Node& parent) {
   result.may_cache_entry = result.may_cache_attributes = false;
   context_.channel().SendReply(request,
                                GetStructureBytes(context_.EncodeEntry(directory, key, result)));
+  return true;
+}
+
+bool PinnedTrees::TryHideSymlink(const Request& request, const Node& parent,
+                                 const EntryPtr& entry) {
+  if (parent.is_live() || entry == nullptr || !entry->is_symlink() ||
+      context_.table().FindNode(ComputeChildKey(parent, MakeDirectoryEntry(entry->name))) == 0) {
+    return false;
+  }
+  const std::string path = JoinPath(parent.path, entry->name);
+  return (HasMountAtOrBelow(getpid(), device_number_, path) ||
+          HasMountAtOrBelow(request.header().pid, device_number_, path)) &&
+         TryKeepDirectory(request, parent);
+}
+
+bool PinnedTrees::TryRefuseHiddenSymlink(const Request& request, const Node& directory,
+                                         const EntryPtr& entry) {
+  if (directory.is_live() || entry == nullptr || !entry->is_symlink()) return false;
+  if (!TryKeepDirectory(request, directory)) context_.channel().SendError(request, EIO);
   return true;
 }
 

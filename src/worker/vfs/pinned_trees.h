@@ -35,6 +35,15 @@ class PinnedTrees {
   // provisional reply. On an error the kernel would detach the job's mounts below that directory.
   bool TryKeepDirectory(const Request& request, const Node& parent);
 
+  // A provisional reply may have shown a directory where the revision has a symlink, and a job may
+  // have a site's mount there. Both methods return true if they have sent a reply.
+  //
+  // For a LOOKUP in `parent` that has found `entry`, which may be null. Keeps such a directory
+  // while the site or the sender has that mount: the kernel would detach it, and follow the link.
+  bool TryHideSymlink(const Request& request, const Node& parent, const EntryPtr& entry);
+  // Fails a request for such a `directory`, whose path has led to `entry`.
+  bool TryRefuseHiddenSymlink(const Request& request, const Node& directory, const EntryPtr& entry);
+
   // True if the sender of `request` has mounted the tree of revision `number`, or any pinned tree
   // if `number` is nullopt. Reads /proc.
   bool HasMountedTree(const Request& request, std::optional<uint64_t> number) const;
