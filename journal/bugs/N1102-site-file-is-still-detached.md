@@ -43,12 +43,18 @@ the jobs, Slurm tasks whose `--input` file is in the tree are refused, because s
 The first node of a job selects for all, and a batch script runs before any other node is asked. So a task is refused, without draining, on
 a node that has a conflicting mount which the first node lacks.
 
-Still open: if a job names a revision whose catalogs no source delivers, the daemon answers the check provisionally from the live tree. The
-kernel detaches the job's copy of the mount once it learns of the link. A refusal would stop every job on a tag, and every further step, at
-each site with such a mount during any outage; `test_failed_lookup_keeps_the_site_s_mount_in_a_job_that_started_in_an_outage` forbids that.
-Keeping the provisional directory would show it to all other readers of that revision, because they share its dentry.
+## A job that starts in an outage
+
+If a job names a revision whose catalogs no source delivers, the daemon answers the check provisionally from the live tree. The kernel detached
+the job's copy of the mount once it learned of the link, and the job read the link's target. A refusal would stop every job on a tag, and every further
+step, at each site with such a mount during any outage. An error reply also detaches the mount, and the next lookup would find the link.
+
+The daemon now keeps the provisional directory while the site or the caller has a mount at or below it, and fails every request for that directory
+itself. The job reads a mount at that path, and gets `EIO` for one below it. Other readers of that revision share the dentry, so they get `EIO` for
+that path until the site unmounts. Each lookup of a symlink in a pinned tree costs one more hash.
 
 ## Tests
 
-`tests/test_site_mounts.py`, `test_switch_keeps_a_covering_file_whose_path_is_removed`, and
+`tests/test_site_mounts.py`,
+`test_switch_keeps_a_covering_file_whose_path_is_removed`, and
 `test_job_gets_the_live_revision_if_the_newest_conflicts_with_the_site_s_mount` for Slurm and HTCondor.

@@ -24,11 +24,17 @@ An ordinary user's record may be in a shared home directory, so its name needs s
 name changes in a rename. `/etc/machine-id` is equal on nodes that boot one image, which would restore this bug, or new at each boot of a
 stateless one. Without either, a renamed machine with an empty cache is in the same state as a new one.
 
+## Second fix
+
+A file in `/var/tmp/zenith-UID`, which is local, has the machine's last five names. A mount adds the lists of those names to its own.
+
 ## Cost
 
-Another user's mount has no record if its machine is renamed and loses the cache before the next mount. Machines must not share root's directory.
+Another user's mount has no record if its machine is renamed and loses both the cache and `/var/tmp` before the next mount. Nothing then tells it from a
+new machine. Machines must not share root's directory or `/var/tmp`.
 
 ## Tests
 
 None covers the shared directory. The test of the failed attempt was replaced in N1101.
-`test_renamed_host_does_not_go_back_after_losing_its_cache` in tests/test_mount_tag.py covers the rename.
+`test_renamed_host_does_not_go_back_after_losing_its_cache` in tests/test_mount_tag.py covers the rename, and
+`test_user_s_mount_on_a_renamed_host_does_not_go_back_after_losing_its_cache` that of an ordinary user.
