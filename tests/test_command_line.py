@@ -48,6 +48,7 @@ def test_bash_completion(words, expected):
         (["run", "/sw", "ls", "-l"], "Usage: zenith run MOUNTPOINT [--revision N | --tag NAME] --"),
         (["gc", "repository", "--keep", "14"], "--keep: 14 needs a unit"),
         (["usage", "/sw", "--unused", "180"], "--unused: 180 needs a unit"),
+        (["origin", "repository", "--trace-lifetime", "30"], "--trace-lifetime: 30 needs a unit"),
         (["replica", "repository", "--gc-grace", "2"], "--gc-grace: 2 needs a unit"),
         (["gc", "localhost:1"], "--key is required with a URL"),
         (["status", "/sw", "http://localhost:1"], "either one mount point or URLs"),

@@ -7,7 +7,9 @@ import struct
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -422,10 +424,8 @@ def test_bad_input_names_its_cause_and_creates_nothing(cluster, output, tmp_path
     assert not output.exists()
 
 
-@pytest.mark.parametrize("has_stopped_replica", [False, True])
 @pytest.mark.parametrize("export_format", ["tree", "squashfs", "store"])
-def test_export_continues_after_a_purge_has_deleted_its_pack(
-        cluster, output, export_format, has_stopped_replica):
+def test_export_continues_after_a_purge_has_deleted_its_pack(cluster, output, export_format):
     def purge_before_reply(path, status, body):
         if secret in body:
             with purge_lock:
@@ -439,11 +439,35 @@ def test_export_continues_after_a_purge_has_deleted_its_pack(
     purge_lock = threading.Lock()
     with FaultRelay(cluster.origin.port) as relay:
         relay.rewrite = purge_before_reply
-        url = relay.url + f",http://127.0.0.1:{find_free_port()}" * has_stopped_replica
-        result = run_export(cluster, export_format, output, "app", "--timeout=2m", url=url)
+        result = run_export(cluster, export_format, output, "app", "--timeout=2m", url=relay.url)
     assert result["revision"] == revision + 1
     if export_format == "store":
         store, export_format, output = output, "tree", output.with_name("tree")
         run_export(cluster, export_format, output, "app", url=f"file://{store}")
     directory = unpack_export(export_format, output) / "app"
     assert {path.name: path.read_bytes() for path in directory.iterdir()} == {"kept": kept}
+
+
+def test_export_continues_after_a_purge_beside_a_stopped_replica(cluster, output):
+    class ReplicaHandler(SimpleHTTPRequestHandler):
+        """Serves the manifest from before the purge until an object is missing."""
+
+        def translate_path(self, path):
+            name = urlsplit(path).path[1:]
+            if name.startswith("objects/") and not (cluster.origin.directory / name).exists():
+                has_missed.set()
+            is_replayed = name == "manifest" and not has_missed.is_set()
+            return str(old_manifest if is_replayed else cluster.origin.directory / name)
+
+    cluster.publish({"kept": "kept", "secret": generate_content("secret", 1000)}, "app")
+    old_manifest = shutil.copy(cluster.origin.directory / "manifest", output.parent)
+    cluster.run_publisher_command("purge", "app/secret")
+    has_missed = threading.Event()
+    with ThreadingHTTPServer(("127.0.0.1", 0), ReplicaHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port},http://127.0.0.1:{find_free_port()}"
+        try:
+            run_export(cluster, "tree", output, "app", "--timeout=15s", url=url)
+        finally:
+            server.shutdown()
+    assert has_missed.is_set() and os.listdir(output / "app") == ["kept"]

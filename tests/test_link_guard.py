@@ -174,3 +174,26 @@ def test_rollback_of_a_release_does_not_read_its_catalogs(cluster):
         cluster.run_publisher_command("rollback", str(revision - 1), f"--path={path}")
         request_counts.append(cluster.origin.get_metric("zenith_http_responses_total") - old_count)
     assert request_counts[1] <= request_counts[0] + 5, request_counts
+
+
+@pytest.mark.parametrize("release_name", ["v1", "latest"])
+@pytest.mark.parametrize("file_count", [1, 1000])
+def test_rollback_or_copy_without_the_target_of_a_distant_link_is_refused(
+        cluster, file_count, release_name):
+    def publish_build(program_name, build):
+        files = {f"lib/{index}": build for index in range(file_count)}
+        tree = {**files, "bin/tool": build, f"share/{program_name}": build}
+        return str(cluster.publish(tree, "sw/app/v1")["revision"])
+
+    without_target = publish_build("other", "1")
+    cluster.run_publisher_command("cp", "sw/app/v1", "sw/app/saved")
+    with_target = publish_build("data", "2")
+    publish_build("data", "3")
+    set_links(cluster, "sw/app/latest=v1")
+    link = Path(f"../../sw/app/{release_name}/share/data")
+    cluster.publish({"setup.sh": "1", "data": link}, "views/default")
+    assert_link_is_protected(cluster, "views/default/data", "rollback", without_target,
+                             "--path=sw/app/v1")
+    assert_link_is_protected(cluster, "views/default/data", "cp", "sw/app/saved", "sw/app/v1",
+                             "--allow=overwrite")
+    cluster.run_publisher_command("rollback", with_target, "--path=sw/app/v1")

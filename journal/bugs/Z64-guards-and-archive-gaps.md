@@ -23,24 +23,33 @@ an error.
 The search for distant links read only 256 directories of each level, and ran only for a removed written path. It now reads a million entries,
 also after a transaction or a replacement has removed an entry. It runs in the publisher, outside the origin's commit lock.
 
-The guard misses a link beyond that bound, and one whose target a copy or rollback removes inside a release. That is no wrong result: the
-requested removal happens exactly, and the manual states the bound. A complete search needs a walk of the whole tree for each removal, or an index of link targets in the stored
-format.
+A copy or rollback did not look into a release, since its cost must not grow with one. It now compares up to 256 differing entries, which is exact
+for a hotfix. Beyond that, the names of the release and of the symlinks to it in the directories above count as removed, and the search skips the release.
+
+The guard still misses a link beyond the million entries. After a rollback of a large difference, it misses one that enters the release only through
+another distant link.
 
 ## Failed attempts
 
-None.
+These designs for the bound were examined, and not built:
+
+- A refusal when the search is cut short. Every removal in a tree of over a million entries would need `--allow`, which lifts the whole guard.
+- A search without a bound. At the rate below, a tree of a billion entries takes minutes per removal on loopback, and downloads all catalogs.
+- Skipping subtrees without symlinks. A shard counts only entries and bytes, and nearly every release has symlinks.
+- An index of the links that leave their release. It needs a new stored structure, one full walk to build it, and an origin that maintains it in
+  every commit; a commit by an origin of 0.5.0 outdates it. This is the complete fix.
 
 ## Cost
 
 A release with a subdirectory of another name must be removed without the trailing slash. A removal downloads the catalogs of up to a million
 entries. In a tree of 1.26 million empty files and directories, a dry run of `rm` over loopback took 0.32 to 0.37 s and 295 MB, instead of 0.15 s
-and 129 MB.
+and 129 MB. A rollback of a large difference now pays for that search too. Beside 1.1 million entries, which were copies of one directory and so had few
+catalogs, its dry run took 31 to 32 ms and 17 requests, instead of 14 to 18 ms and 14.
 
 ## Tests
 
 `test_link_behind_many_directories_is_protected` in `tests/test_link_guard.py`;
 `test_package_beside_standard_directories_is_not_taken_for_a_release` in `tests/test_publish_guards.py`;
 `test_second_lzma_stream_is_not_dropped` and `test_global_pax_header_applies_to_members_without_own_records` in `tests/test_publish_tar.py`.
-`test_rollback_without_the_target_of_a_distant_link_needs_force` and `test_link_beyond_a_million_entries_is_protected` in
-`tests/known_bugs/test_publish_bugs.py` show the missed cases.
+`test_rollback_or_copy_without_the_target_of_a_distant_link_is_refused` in `tests/test_link_guard.py`.
+`test_link_beyond_a_million_entries_is_protected` in `tests/known_bugs/test_publish_bugs.py` shows the missed case.

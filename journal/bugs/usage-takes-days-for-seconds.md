@@ -10,11 +10,11 @@ Releases in daily use were listed as candidates for removal.
 
 ## Cause
 
-The option took a bare number as seconds. So did `replica --gc-grace`.
+The option took a bare number as seconds. So did `replica --gc-grace` and `origin --trace-lifetime`.
 
 ## Fix
 
-Both need a unit, like every other duration on which a deletion rests.
+They need a unit, like every other duration on which a deletion rests.
 
 ## Tests
 

@@ -94,9 +94,14 @@ void DefineGcCommand(Command& command) {
       .AddOption("--key", options->commit.key_path, "Private key of a publisher of the whole tree")
       .SetValueName("FILE");
   AddOriginTrustOptions(command, client.trust);
-  RequireUnit(command.AddOption(
+  Option& keep = command.AddOption(
       "--keep", options->gc.retention_period,
-      "At an origin's URL: keep every revision current or tagged within this period"));
+      "At an origin's URL: keep every revision current or tagged within this period");
+  keep.store = [options, store = keep.store](const std::string& text) {
+    options->gc.has_explicit_retention = true;
+    return store(text);
+  };
+  RequireUnit(keep);
   RequireUnit(command.AddOption("--grace", options->gc.grace_period,
                                 "How long an object stays after it has become unreachable"));
   command.AddFlag("-n,--dry-run", client.dry_run,

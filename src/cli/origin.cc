@@ -96,8 +96,8 @@ void DefineOriginCommand(Command& command) {
       .SetValueName("REVISION");
   command.AddFlag("--allow-unlisted-key", server.allow_unlisted_key,
                   "Start with a key that the key list does not name yet, to replace a lost one");
-  command.AddOption("--trace-lifetime", server.trace_lifetime,
-                    "How long an access trace is kept after a job last reported it");
+  RequireUnit(command.AddOption("--trace-lifetime", server.trace_lifetime,
+                                "How long an access trace is kept after a job last reported it"));
   command.EnableConfigFile();
   command.AddExample(
       "zenith origin /srv/zenith --listen :8000 --key signing.key --replica http://replica1:8000");

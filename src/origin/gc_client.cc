@@ -13,6 +13,7 @@ namespace zenith {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
+constexpr char kRetentionWarning[] = "no revision expires: --keep applies only at the origin's URL";
 
 CollectOptions MakeCollectOptions(const GcOptions& options) {
   return {.grace_period = options.grace_period, .dry_run = options.client.dry_run};
@@ -145,6 +146,17 @@ StatusOr<GcResult> RunRemoteGc(const GcOptions& options, const PrivateKey& key) 
                           FetchStatusWithRetries(*http, url, options.client));
   if (status.role == kOriginRole) return CollectOnOrigin(options, key);
   GcResult result;
+  // After a takeover, a timer that was set up for the origin reaches a standby.
+  if (status.role == kStandbyRole) {
+    result.warning = fmt::format(
+        "no revision or tag expires, because {} is a standby; to reach whichever server is the "
+        "origin, give both URLs, separated by a comma",
+        url);
+    if (options.has_explicit_retention)
+      return FailedPreconditionError("cannot apply --keep: {}", result.warning);
+  } else if (options.has_explicit_retention) {
+    result.warning = kRetentionWarning;
+  }
   result.revision = status.revision.value_or(0);
   ZENITH_ASSIGN_OR_RETURN(result.report, CollectOnReplica(*http, url, options, key));
   return result;
@@ -161,6 +173,7 @@ StatusOr<GcResult> RunLocalGc(const std::string& directory, const GcOptions& opt
   }
   ZENITH_RETURN_IF_ERROR(repository.status());
   GcResult result;
+  if (options.has_explicit_retention) result.warning = kRetentionWarning;
   ZENITH_ASSIGN_OR_RETURN(result.report,
                           CollectGarbage(repository->get(), MakeCollectOptions(options)));
   result.revision = (*repository)->GetHead()->manifest.revision;

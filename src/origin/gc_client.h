@@ -19,6 +19,7 @@ struct GcOptions {
   // Every revision that was current or tagged during this much run time of the origin stays, for
   // pinned jobs.
   Duration retention_period = std::chrono::days(14);
+  bool has_explicit_retention = false;  // The user has given `retention_period`.
   Duration grace_period = kDefaultGracePeriod;
 };
 

@@ -10,15 +10,6 @@ from test_publish_conflicts import check_restarted_publish
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
-def test_rollback_without_the_target_of_a_distant_link_needs_force(cluster):
-    """Z64"""
-    cluster.start_origin()
-    for name in ("bin/other", "bin/tool"):
-        cluster.publish({name: "1", "lib/core": "1"}, "sw/app/v1")
-    cluster.publish({"setup.sh": "1", "tool": Path("../../sw/app/v1/bin/tool")}, "views/default")
-    cluster.run_publisher_command("rollback", "1", "--path=sw/app/v1", expected_exit_code=1)
-
-
 def test_cost_of_a_rollback_does_not_grow_with_the_subtree(cluster):
     """Z108"""
     origin = cluster.start_origin()

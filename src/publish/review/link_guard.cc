@@ -24,6 +24,8 @@ constexpr uint64_t kMaxSearchedEntryCount = 1'000'000;
 constexpr size_t kMaxSearchedDepth = 32;
 // It reads each catalog once, and a full cache fragments the heaps of its threads.
 constexpr uint64_t kSearchCacheBytes = 8 * kMiB;
+// A copy or rollback compares this many differing entries of releases. Each may load two catalogs.
+constexpr uint64_t kMaxComparedCopyEntryCount = 256;
 // A smaller tree is searched under the commit lock, within about 40 ms.
 constexpr uint64_t kMinPresearchedEntryCount = 10'000;
 
@@ -85,10 +87,9 @@ class BrokenLinkFinder {
         // SearchAncestors stops at an installation, so only the removals inside one matter.
         ZENITH_ASSIGN_OR_RETURN(const bool is_release, IsInstallation(change_.reader, *after));
         if (!is_release) return true;
-        // A copy or rollback must not read the release.
-        if (search_ == LinkSearch::kWholeChange && operation.AddsContent()) {
-          ZENITH_RETURN_IF_ERROR(
-              RecordRemovals(JoinTreePaths(written_path, suffix), *before, *after));
+        if (search_ == LinkSearch::kWholeChange) {
+          ZENITH_RETURN_IF_ERROR(RecordRemovals(JoinTreePaths(written_path, suffix), *before,
+                                                *after, /*is_copy=*/!operation.AddsContent()));
         }
       }
       if (before != nullptr && after != nullptr && !are_directories &&
@@ -186,6 +187,7 @@ class BrokenLinkFinder {
     const auto visit = [&](const Entry& child) {
       if (child.is_file()) return true;
       TreePath path = JoinTreePaths(directory.path, {&child.name, 1});
+      if (uncompared_releases_.contains(path)) return true;
       if (child.is_symlink()) {
         if (HasRemovedName(path, child)) findings.links.emplace_back(std::move(path), child);
       } else if (Level& level = findings.levels[path.size()]; child.listing->shards().empty()) {
@@ -202,12 +204,24 @@ class BrokenLinkFinder {
         .IgnoreError();
   }
 
-  Status RecordRemovals(const TreePath& release_path, const Entry& before, const Entry& after) {
-    const auto visit = [&](const TreePath& suffix, const Entry* old_entry, const Entry* entry) {
+  // The cost of a copy or rollback must not grow with the release. If its difference is large, the
+  // release's name counts as removed, so that the links into the release are checked.
+  Status RecordRemovals(const TreePath& release_path, const Entry& before, const Entry& after,
+                        bool is_copy) {
+    const auto visit = [&](const TreePath& suffix, const Entry* old_entry,
+                           const Entry* entry) -> StatusOr<bool> {
+      if (is_copy && ++compared_copy_entry_count_ > kMaxComparedCopyEntryCount)
+        return CancelledError("the difference is too large");
       if (entry == nullptr) removal_scopes_[suffix.back()].insert(release_path);
       return IsDirectory(old_entry) && entry != nullptr;
     };
-    return DiffTrees(change_.reader, &before, &after, visit);
+    const Status status = DiffTrees(change_.reader, &before, &after, visit);
+    // A rollback must be able to replace a release that has lost a catalog.
+    if (status.ok() || !is_copy) return status;
+    removal_scopes_[release_path.back()].insert(release_path);
+    uncompared_releases_.insert(release_path);
+    removed_depth_ = std::max(removed_depth_, release_path.size());
+    return OkStatus();
   }
 
   bool HasRemovedName(const TreePath& path, const Entry& link) const {
@@ -261,7 +275,12 @@ class BrokenLinkFinder {
 
   // Checks a link, or those in a directory without file content, such as a view of releases.
   Status SearchChild(const TreePath& path, const Entry& child, Scope scope) {
-    if (child.is_symlink()) return CheckLink(path, child, scope);
+    if (child.is_symlink()) {
+      // A distant link may enter the release through this one, as through `latest`.
+      if (!uncompared_releases_.empty() && HasRemovedName(path, child))
+        removal_scopes_[child.name].insert(path);
+      return CheckLink(path, child, scope);
+    }
     const SubtreeCounts counts = GetSubtreeCounts(child);
     if (!child.is_directory() || counts.byte_count > 0 ||
         counts.entry_count > remaining_view_entry_count_) {
@@ -309,6 +328,8 @@ class BrokenLinkFinder {
   // For each removed name, the trees that lose it. Their own links are whatever the build made
   // them.
   std::map<std::string, std::set<TreePath>, std::less<>> removal_scopes_;
+  std::set<TreePath> uncompared_releases_;  // See RecordRemovals.
+  uint64_t compared_copy_entry_count_ = 0;
   size_t removed_depth_ = 0;
   std::optional<std::string> description_;
 };
