@@ -10,8 +10,9 @@ StatusOr<std::string> LoadOrProveLoss(ObjectStore& objects, ObjectRepairer& repa
   const Status verification = objects.Verify(object.hash, Duration(0));
   if (verification.ok()) return objects.Get(object);
   if (!IsAbsentOrCorrupt(verification)) return verification;
-  const Status repair = repairer.Repair(object.hash);
-  if (repair.ok()) return objects.Get(object);
+  StatusOr<std::string> bytes = repairer.Fetch(object.hash);
+  if (bytes.ok()) return bytes;
+  const Status& repair = bytes.status();
   if (!absl::IsNotFound(repair)) {
     return UnavailableError("a replica may still have object {}: {}", object.hash, repair);
   }
@@ -30,8 +31,12 @@ std::vector<Hash> LossDetector::ListLostObjects(std::span<const Hash> missing_ob
   std::vector<Hash> hashes = objects.ListCorruptObjects();
   hashes.insert(hashes.end(), missing_objects.begin(), missing_objects.end());
   std::erase_if(hashes, [&](const Hash& hash) {
-    return examined_objects_.contains(hash) ||
-           !IsAbsentOrCorrupt(objects.Verify(hash, Duration(0))) || repairer_.Repair(hash).ok();
+    if (examined_objects_.contains(hash) || !IsAbsentOrCorrupt(objects.Verify(hash, Duration(0))))
+      return true;
+    // A replica may miss an object that was purged or collected here, so only a mark shows a need.
+    if (!objects.IsCorrupt(hash)) return repairer_.Fetch(hash).ok();
+    const Status repair = repairer_.RepairMarked(hash);
+    return repair.ok() || absl::IsAborted(repair);
   });
   return hashes;
 }

@@ -14,8 +14,9 @@
 
 namespace zenith {
 
-// Returns `object` from `objects`, or from a source of `repairer`. Returns kNotFound, and marks the
-// object as irreparable, only if the stored copy is lost and every source denies having one.
+// Returns `object` from `objects`, or from a source of `repairer`, for a commit to store. Returns
+// kNotFound, and marks the object as irreparable, only if the stored copy is lost and every source
+// denies having one.
 StatusOr<std::string> LoadOrProveLoss(ObjectStore& objects, ObjectRepairer& repairer,
                                       const ObjectRef& object);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "replica/purge_sweeper.h"
 #include "replica/signed_message.h"
 #include "replica/synchronizer.h"
 #include "replica/tuning.h"
@@ -84,12 +83,14 @@ Status CopyService::CopyObjects(std::vector<ObjectRef> objects) {
     const ObjectRef& object = objects[index];
     // A sync or another copy may have stored it meanwhile.
     if (store.Contains(object).value_or(false)) return OkStatus();
+    const ObjectRef purge_list = repository_.GetPurgeList();
     ZENITH_ASSIGN_OR_RETURN(const std::string bytes, fetcher->GetObject(object));
     copied_bytes.Increment(static_cast<double>(bytes.size()));
     repository_.CacheReferences(object, bytes);
-    // The sweep of a later purge waits until the object is stored.
+    // Copies overlap each other, and would otherwise starve a sweep.
     const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
-    return IsPurged(repository_, object.hash) ? OkStatus() : store.Put(object.hash, bytes);
+    const Status status = repository_.StoreFetchedObject(object.hash, bytes, purge_list);
+    return absl::IsAborted(status) ? OkStatus() : status;  // A sync fetches it if it is needed.
   };
   return RunInParallel(objects.size(),
                        std::max(1, parallel_request_count_ / kSyncRequestsPerCopyRequest),

@@ -64,6 +64,12 @@ Status ObjectRepairer::RepairMarked(const Hash& hash) {
   return FetchObject(hash, StorePolicy::kIfMarked, std::nullopt).status();
 }
 
+StatusOr<std::string> ObjectRepairer::Fetch(const Hash& hash) {
+  ZENITH_ASSIGN_OR_RETURN(const HttpBody body,
+                          FetchObject(hash, StorePolicy::kNever, std::nullopt));
+  return std::string(body.bytes());
+}
+
 bool ObjectRepairer::IsIrreparableAt(const Hash& hash, uint64_t revision) {
   const auto after_revision = revision > 0 ? std::optional(revision - 1) : std::nullopt;
   bool is_irreparable = false;

@@ -54,6 +54,8 @@ class ObjectRepairer {
   // Like Repair, for a caller that does not know whether the object is still needed. Stores nothing
   // if a sweep has cleared its corruption mark meanwhile.
   Status RepairMarked(const Hash& hash);
+  // Returns a verified copy, and stores nothing. Returns kNotFound like Repair.
+  StatusOr<std::string> Fetch(const Hash& hash);
   // Whether a source that holds at least `revision` reports the object as irreparable. Any other
   // cannot know whether a publish up to `revision` has uploaded it again.
   bool IsIrreparableAt(const Hash& hash, uint64_t revision);

@@ -126,28 +126,44 @@ Status RemoveCheckStagingFiles(FileSystem& file_system, const std::string& repos
   return names->empty() ? OkStatus() : file_system.SyncDirectory(directory);
 }
 
+uint64_t PurgeSweeper::GetCompletedRevision() const {
+  const uint64_t request_count = repository_.purge_sweep_request_count();
+  const auto head = repository_.GetHead();
+  const MutexLock lock(mutex_);
+  const Manifest& swept = last_sweep_.manifest;
+  // The origin may have lost the swept purge, and have given its number to another.
+  const bool is_replaced = head != nullptr && head->manifest.purge_list != swept.purge_list &&
+                           head->manifest.purge_revision <= swept.purge_revision;
+  return last_sweep_.request_count < request_count || last_sweep_.has_kept_pack || is_replaced
+             ? 0
+             : swept.purge_revision;
+}
+
 void PurgeSweeper::Run(const std::stop_token& stop_token) {
   Duration delay = kPollInterval;
-  uint64_t swept_revision = 0;
+  Sweep last;
   do {
     const uint64_t request_count = repository_.purge_sweep_request_count();
     const auto head = repository_.GetHead();
     if (head == nullptr) continue;
     const uint64_t revision = head->manifest.purge_revision;
-    const bool is_repetition = revision == completed_revision_;
+    const bool is_repetition = revision == last.manifest.purge_revision &&
+                               head->manifest.purge_list == last.manifest.purge_list;
     // A commit removes its packs from the purge list.
-    const bool may_be_committed = has_kept_pack_ && swept_revision != head->manifest.revision;
-    if (is_repetition && request_count == completed_request_count_ && !may_be_committed) continue;
+    const bool may_be_committed =
+        last.has_kept_pack && last.manifest.revision != head->manifest.revision;
+    if (is_repetition && request_count == last.request_count && !may_be_committed) continue;
     bool has_kept_pack = false;
     const Status status =
         RemovePurgedPacks(repository_, head->manifest,
                           /*keeps_leased_packs=*/is_repetition, stop_token, has_kept_pack);
     delay = status.ok() ? kPollInterval : std::min(2 * delay, kMaxRetryDelay);
     if (status.ok()) {
-      has_kept_pack_ = has_kept_pack;
-      swept_revision = head->manifest.revision;
-      completed_revision_ = revision;
-      completed_request_count_ = request_count;
+      last = {head->manifest, request_count, has_kept_pack};
+      {
+        const MutexLock lock(mutex_);
+        last_sweep_ = last;
+      }
       if (has_kept_pack) {
         LogWarning(
             "an unfinished publish has uploaded a pack of purge {} again; if its publisher has "

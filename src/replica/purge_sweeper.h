@@ -1,7 +1,6 @@
 // Deletes the packs that the purge list of an origin's or a replica's manifest names.
 #pragma once
 
-#include <atomic>
 #include <stop_token>
 #include <thread>
 
@@ -28,19 +27,20 @@ class PurgeSweeper {
   explicit PurgeSweeper(Repository* repository) : repository_(*repository) {}
 
   // The Manifest::purge_revision whose packs are deleted, or 0. Thread-safe.
-  uint64_t GetCompletedRevision() const {
-    const uint64_t request_count = repository_.purge_sweep_request_count();
-    return completed_request_count_ < request_count || has_kept_pack_ ? 0
-                                                                      : completed_revision_.load();
-  }
+  uint64_t GetCompletedRevision() const;
 
  private:
+  struct Sweep {
+    Manifest manifest;
+    uint64_t request_count = 0;
+    bool has_kept_pack = false;
+  };
+
   void Run(const std::stop_token& stop_token);
 
   Repository& repository_;
-  std::atomic<uint64_t> completed_revision_ = 0;
-  std::atomic<uint64_t> completed_request_count_ = 0;
-  std::atomic<bool> has_kept_pack_ = false;
+  mutable Mutex mutex_;
+  Sweep last_sweep_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};
 };
 

@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "base/mutex.h"
 #include "base/text.h"
+#include "catalog/purge_list.h"
 #include "replica/object_walker.h"
 
 namespace zenith {
@@ -247,6 +248,36 @@ Status Repository::ReadCommitTime() {
 std::shared_ptr<const RepositoryHead> Repository::GetHead() const {
   const MutexLock lock(head_mutex_);
   return head_;
+}
+
+ObjectRef Repository::GetPurgeList() const {
+  const auto head = GetHead();
+  return head == nullptr ? ObjectRef() : head->manifest.purge_list;
+}
+
+Status Repository::StoreFetchedObject(const Hash& hash, std::string_view bytes,
+                                      const ObjectRef& purge_list, bool needs_mark) {
+  // The sweep of a later purge waits until the object is stored.
+  const SweepBlocker sweep_blocker(&leases_);
+  const auto head = GetHead();
+  const Manifest manifest = head == nullptr ? Manifest() : head->manifest;
+  const TreeReader reader([this](const ObjectRef& object) {
+    StatusOr<std::string> catalog = objects_->Get(object);
+    // The mark causes a repair, without which no pack could be stored again.
+    if (IsAbsentOrCorrupt(catalog.status())) objects_->MarkCorrupt(object.hash, catalog.status());
+    return catalog;
+  });
+  const StatusOr<bool> is_listed = IsPackPurged(reader, manifest, hash);
+  if (is_listed.value_or(false)) {
+    if (objects_->IsCorrupt(hash)) RequestPurgeSweep();  // It removes the mark and the file.
+    return AbortedError("pack {} is purged", hash);
+  }
+  if ((!is_listed.ok() || manifest.purge_list != purge_list) && !IsMetadataObject(bytes)) {
+    return is_listed.ok() ? AbortedError("a purge has overlapped the download of pack {}", hash)
+                          : AbortedError("pack {} may be purged, and the list is unreadable: {}",
+                                         hash, is_listed.status());
+  }
+  return needs_mark ? objects_->PutIfMarked(hash, bytes) : objects_->Put(hash, bytes);
 }
 
 StatusOr<std::vector<Reference>> Repository::EnsurePresent(const Reference& reference,

@@ -80,6 +80,15 @@ class Repository {
   void RequestPurgeSweep() { ++purge_sweep_request_count_; }
   uint64_t purge_sweep_request_count() const { return purge_sweep_request_count_; }
 
+  // Identifies the latest purge. It has size 0 if there is none.
+  ObjectRef GetPurgeList() const;
+  // Stores an object that was fetched outside a commit. `purge_list` is GetPurgeList from before
+  // the caller chose that object. Fails with kAborted if it is a pack that the purge list names,
+  // that list is unreadable, or a purge has followed, which cannot have searched the pack. With
+  // `needs_mark`, see ObjectStore::PutIfMarked.
+  Status StoreFetchedObject(const Hash& hash, std::string_view bytes, const ObjectRef& purge_list,
+                            bool needs_mark = false);
+
   // Null while there is no manifest.
   std::shared_ptr<const RepositoryHead> GetHead() const;
   // Returns the manifest file, unless it is absent or malformed. It differs from the head after a
