@@ -110,6 +110,9 @@ StatusOr<PurgeReport> PurgeContent(PurgeOptions& options) {
     fmt::print("other files that keep a part of the content, and may hold the same secret: {}\n",
                EscapeControlCharacters(absl::StrJoin(report.sharing_paths, ", ")));
   }
+  if (prints_text && report.has_more_sharing_paths) {
+    fmt::print("further files are omitted, which keep no more of it than these\n");
+  }
   if (prints_text) {
     fmt::print("{} {} packs\n", request.dry_run ? "would purge" : "purged", report.pack_count);
   }

@@ -137,6 +137,12 @@ void VisitMatches(std::string_view bytes, const Fingerprints& fingerprints, size
 
 }  // namespace
 
+size_t Fingerprints::CountHashes() const {
+  size_t count = 0;
+  for (const auto& [length, hashes] : hashes_) count += hashes.size();
+  return count;
+}
+
 void AddFingerprints(std::string_view content, Fingerprints& fingerprints) {
   AddWindows(content, fingerprints);
   // A file of one page is one chunk.
@@ -148,9 +154,23 @@ void AddFingerprints(std::string_view content, Fingerprints& fingerprints) {
   }
 }
 
-bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints, size_t min_length) {
+void AddSharingFingerprints(std::string_view content, Fingerprints& fingerprints) {
+  if (content.size() >= kScanWindowBytes) AddWindows(content, fingerprints, kSharingWindowBytes);
+}
+
+uint64_t CountSharedBytes(std::string_view bytes, const Fingerprints& fingerprints) {
+  std::map<size_t, uint64_t> byte_counts;  // By the length of the windows.
+  uint64_t max_byte_count = 0;
+  VisitMatches(bytes, fingerprints, kSharingWindowBytes, [&](size_t length) {
+    max_byte_count = std::max(max_byte_count, byte_counts[length] += length);
+    return max_byte_count < bytes.size();
+  });
+  return max_byte_count;
+}
+
+bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints) {
   bool has_match = false;
-  VisitMatches(bytes, fingerprints, min_length, [&](size_t /*length*/) {
+  VisitMatches(bytes, fingerprints, /*min_length=*/0, [&](size_t /*length*/) {
     has_match = true;
     return false;
   });

@@ -17,6 +17,9 @@ namespace zenith {
 // A start pack may hold a single page of a file, so each page has a fingerprint.
 inline constexpr size_t kFingerprintBytes = 4096;
 
+// Unrelated files often share shorter windows.
+inline constexpr size_t kSharingWindowBytes = kScanWindowBytes / 2;
+
 // The rolling hashes of windows of content.
 class Fingerprints {
  public:
@@ -29,6 +32,7 @@ class Fingerprints {
   // A scan calls this for every byte, which is much cheaper than a lookup in `hashes`.
   bool MayContainHash(uint64_t hash) const { return filter_[GetFilterIndex(hash)]; }
   const HashesByLength& hashes() const { return hashes_; }
+  size_t CountHashes() const;
 
  private:
   static constexpr int kFilterIndexBits = 22;
@@ -44,9 +48,14 @@ class Fingerprints {
 // a window, unless it has less than 16 bytes or four different byte values.
 void AddFingerprints(std::string_view content, Fingerprints& fingerprints);
 
-// Whether `bytes` contain one of the windows of at least `min_length` bytes at any offset.
-bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints,
-                    size_t min_length = 0);
+// Adds windows of kSharingWindowBytes, of which any kScanWindowBytes of `content` hold one.
+void AddSharingFingerprints(std::string_view content, Fingerprints& fingerprints);
+
+// Whether `bytes` contain one of the windows at any offset.
+bool ContainsWindow(std::string_view bytes, const Fingerprints& fingerprints);
+
+// Estimates how many of `bytes` are in windows of at least kSharingWindowBytes.
+uint64_t CountSharedBytes(std::string_view bytes, const Fingerprints& fingerprints);
 
 // Whether `bytes`, or a zstd frame in them, contain one of the windows at any offset.
 bool ContainsFingerprint(std::string_view bytes, const Fingerprints& fingerprints);

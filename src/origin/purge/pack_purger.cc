@@ -182,12 +182,12 @@ Status PackPurger::AddUsedRanges(const Manifest& manifest) {
     }
     PackRanges& ranges = packs_[object].ranges;
     AddRange(extent, ranges.used);
-    if (extent.block && extent.length >= kScanWindowBytes &&
+    if (extent.block && extent.length >= kSharingWindowBytes &&
         !request_.fingerprints.hashes().empty()) {
       ranges.users[*extent.block].emplace(extent.block_offset, extent.length, file.content_hash);
     }
-    if (OverlapsRange(extent, ranges.purged) && sharing_hashes_.size() < kMaxReportedPathCount)
-      sharing_hashes_.insert(file.content_hash);
+    if (OverlapsRange(extent, ranges.purged))
+      shared_bytes_[file.content_hash] = std::max(shared_bytes_[file.content_hash], extent.length);
   };
   return VisitExtents(reader_, manifest, *used_walker_, visit);
 }
@@ -204,9 +204,8 @@ Status PackPurger::ReplacePack(const ObjectRef& object, Pack& pack) {
   }
   ZENITH_RETURN_IF_ERROR(bytes.status());
   // No catalog has the extents of a purged file whose revisions have expired.
-  ZENITH_ASSIGN_OR_RETURN(auto hashes,
-                          FindSharingUsers(*bytes, pack.ranges.users, request_.fingerprints));
-  if (sharing_hashes_.size() < kMaxReportedPathCount) sharing_hashes_.merge(hashes);
+  ZENITH_RETURN_IF_ERROR(
+      AddSharingUsers(*bytes, pack.ranges.users, request_.fingerprints, shared_bytes_));
   pack.new_packs.clear();
   const ObjectWriter writer = [&](const ObjectRef& new_pack, const std::string& new_bytes) {
     pack.new_packs.push_back(new_pack.hash);

@@ -36,15 +36,15 @@ class PackPurger {
 
   PurgedPacks ListPurgedPacks() const;
   std::vector<Hash> ListNewPacks() const;  // Sorted and distinct.
-  // The content hashes of the files that keep a part of the purged bytes.
-  const std::set<Hash>& sharing_hashes() const { return sharing_hashes_; }
+  // Of the files that keep a part of the purged bytes.
+  const SharedBytesByContent& shared_bytes() const { return shared_bytes_; }
   const Inventory& inventory() const { return copies_.searched_objects; }
 
  private:
   struct PackRanges {
     BlockRanges purged;
     BlockRanges used;  // By the files that stay.
-    BlockUsers users;  // Likewise, but only their extents that can hold a scan window.
+    BlockUsers users;  // Likewise, but only their extents that can hold a sharing window.
 
     bool operator==(const PackRanges&) const = default;
   };
@@ -72,7 +72,7 @@ class PackPurger {
   std::unique_ptr<ObjectWalker> used_walker_;
   absl::flat_hash_set<HashPrefix> earlier_packs_;  // Those that earlier manifests use.
   std::map<ObjectRef, Pack> packs_;                // Those that may hold the content.
-  std::set<Hash> sharing_hashes_;
+  SharedBytesByContent shared_bytes_;
 };
 
 }  // namespace zenith

@@ -63,20 +63,19 @@ bool OverlapsRange(const Extent& extent, const BlockRanges& ranges) {
                              extent.block_offset;
 }
 
-StatusOr<std::set<Hash>> FindSharingUsers(std::string_view pack, const BlockUsers& users,
-                                          const Fingerprints& fingerprints) {
-  std::set<Hash> content_hashes;
+Status AddSharingUsers(std::string_view pack, const BlockUsers& users,
+                       const Fingerprints& fingerprints, SharedBytesByContent& shared_bytes) {
   for (const auto& [block, extents] : users) {
     ZENITH_ASSIGN_OR_RETURN(const std::string content,
                             DecodeBlock(block, GetStoredBytes(pack, block)));
     for (const auto& [offset, length, content_hash] : extents) {
-      if (ContainsWindow(std::string_view(content).substr(offset, length), fingerprints,
-                         kScanWindowBytes)) {
-        content_hashes.insert(content_hash);
-      }
+      const uint64_t byte_count =
+          CountSharedBytes(std::string_view(content).substr(offset, length), fingerprints);
+      if (byte_count == 0) continue;
+      shared_bytes[content_hash] = std::max(shared_bytes[content_hash], byte_count);
     }
   }
-  return content_hashes;
+  return OkStatus();
 }
 
 StatusOr<std::optional<std::vector<Relocation>>> RewritePack(std::string_view pack,

@@ -18,10 +18,12 @@ bool OverlapsRange(const Extent& extent, const BlockRanges& ranges);
 // For each block of one pack, the offset and length of each extent with its file's content hash.
 using BlockUsers = std::map<BlockRef, std::set<std::tuple<uint32_t, uint64_t, Hash>>>;
 
-// Returns the content hashes of the `users` whose extents hold one of `fingerprints`. Only windows
-// of kScanWindowBytes count, because unrelated files often share the shorter ones.
-StatusOr<std::set<Hash>> FindSharingUsers(std::string_view pack, const BlockUsers& users,
-                                          const Fingerprints& fingerprints);
+// By the content hash of a file, the most purged bytes that one of its extents holds.
+using SharedBytesByContent = std::map<Hash, uint64_t>;
+
+// Adds the `users` whose extents hold one of `fingerprints`. See CountSharedBytes.
+Status AddSharingUsers(std::string_view pack, const BlockUsers& users,
+                       const Fingerprints& fingerprints, SharedBytesByContent& shared_bytes);
 
 // Writes the blocks of `used_ranges` with zeros for their unused bytes, and returns where each
 // range is now. A fully used block keeps its hash, and thus its copies in workers' caches. Returns

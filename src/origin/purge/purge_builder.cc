@@ -9,20 +9,24 @@
 namespace zenith {
 namespace {
 
-void AddReportedPaths(const std::set<std::string>& catalog_paths, std::set<std::string>& paths) {
-  for (const std::string& path : catalog_paths) {
-    if (paths.size() < kMaxReportedPathCount) paths.insert(path.substr(1 + kRootEntryName.size()));
-  }
+std::string GetReportedPath(const std::string& catalog_path) {
+  return catalog_path.substr(1 + kRootEntryName.size());
 }
 
-Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter, PurgeReport& report) {
+Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter,
+                       SharingPaths& sharing_paths, PurgeReport& report) {
   ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
   for (const RevisionRecord& record : records) {
     ZENITH_ASSIGN_OR_RETURN(const auto result, rewriter.RewriteCatalog(record.root));
     if (!result.removed_paths.empty()) report.revisions.push_back(record.revision);
-    AddReportedPaths(result.removed_paths, report.paths);
-    AddReportedPaths(result.sharing_paths, report.sharing_paths);
+    for (const std::string& path : result.removed_paths) {
+      if (report.paths.size() < kMaxReportedPathCount) report.paths.insert(GetReportedPath(path));
+    }
+    sharing_paths.AddPaths("", result.sharing_paths);
   }
+  for (const auto& [path, byte_count] : sharing_paths.shared_bytes())
+    report.sharing_paths.insert(GetReportedPath(path));
+  report.has_more_sharing_paths = sharing_paths.is_truncated();
   ZENITH_ASSIGN_OR_RETURN(const auto tags, index.ListTags());
   for (const auto& [name, revision] : tags) {
     if (std::ranges::binary_search(report.revisions, revision)) report.tags.push_back(name);
@@ -53,16 +57,14 @@ StatusOr<PurgeDraft> PurgeBuilder::RewriteRevisions(const Manifest& head) {
   ZENITH_ASSIGN_OR_RETURN(const bool are_trees_outdated, packs_.AddManifest(draft.manifest));
   if (trees_ == nullptr || are_trees_outdated) {
     trees_ = std::make_unique<TreeRewriter>(reader_, writer_, request_.content_hashes,
-                                            packs_.sharing_hashes());
+                                            packs_.shared_bytes());
   }
   const PurgedPacks purged_packs = packs_.ListPurgedPacks();
   trees_->SetRelocations(purged_packs);
   draft.report.pack_count = purged_packs.size();
   ZENITH_ASSIGN_OR_RETURN(const auto index,
                           RevisionIndex::Open(reader_, draft.manifest.revision_index));
-  draft.report.sharing_paths = sharing_paths_;
-  ZENITH_RETURN_IF_ERROR(ReportRevisions(index, *trees_, draft.report));
-  sharing_paths_ = draft.report.sharing_paths;
+  ZENITH_RETURN_IF_ERROR(ReportRevisions(index, *trees_, sharing_paths_, draft.report));
   if (request_.dry_run) return draft;
   for (ObjectRef* root : {&draft.manifest.root, &draft.manifest.revision_index}) {
     ZENITH_ASSIGN_OR_RETURN(const auto result, trees_->RewriteCatalog(*root));

@@ -45,7 +45,7 @@ class PurgeBuilder {
   PackPurger packs_;
   std::unique_ptr<TreeRewriter> trees_;
   // Of all rounds, because the new packs keep a file's bytes even if its revisions expire.
-  std::set<std::string> sharing_paths_;
+  SharingPaths sharing_paths_;
 };
 
 // Keeps the rule that a manifest reaches no pack of its purge list. If `draft` reaches one, a

@@ -21,6 +21,11 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
 using RangeReader = std::function<StatusOr<std::string>(uint64_t offset, uint64_t size)>;
 
+struct SelectedContent {
+  PurgeRequest request;
+  Fingerprints sharing_fingerprints;  // Sent only if they fit.
+};
+
 Status MakeSearchLimitError() {
   return ResourceExhaustedError("one purge searches for at most {} of content; use --quick",
                                 FormatByteSize(kMaxFingerprintCount * kScanWindowBytes));
@@ -28,8 +33,9 @@ Status MakeSearchLimitError() {
 
 // `known_hash`, if set, spares reading a file that needs no fingerprints.
 Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Hash>& known_hash,
-                  bool skips_scan, PurgeRequest& request) {
+                  bool skips_scan, SelectedContent& content) {
   if (size == 0) return InvalidArgumentError("the file is empty");
+  PurgeRequest& request = content.request;
   Hasher hasher;
   for (uint64_t offset = 0; offset < size && !(known_hash && skips_scan); offset += kReadBytes) {
     const uint64_t length = std::min(kReadBytes, size - offset);
@@ -39,6 +45,8 @@ Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Ha
     if (bytes.size() != length + overlap) return DataLossError("the file has changed its size");
     hasher.Update(std::string_view(bytes).substr(overlap));
     if (!skips_scan) AddFingerprints(bytes, request.fingerprints);
+    if (!skips_scan && content.sharing_fingerprints.CountHashes() <= kMaxFingerprintCount)
+      AddSharingFingerprints(bytes, content.sharing_fingerprints);
     for (const auto& [window_length, hashes] : request.fingerprints.hashes()) {
       if (hashes.size() > kMaxFingerprintCount) return MakeSearchLimitError();
     }
@@ -47,7 +55,7 @@ Status AddContent(const RangeReader& read, uint64_t size, const std::optional<Ha
   return OkStatus();
 }
 
-Status AddLocalFile(const std::string& path, bool skips_scan, PurgeRequest& request) {
+Status AddLocalFile(const std::string& path, bool skips_scan, SelectedContent& content) {
   ZENITH_ASSIGN_OR_RETURN(const auto file, GetRealFileSystem().OpenFile(path, OpenMode::kRead));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
   const auto read = [&](uint64_t offset, uint64_t length) -> StatusOr<std::string> {
@@ -56,11 +64,11 @@ Status AddLocalFile(const std::string& path, bool skips_scan, PurgeRequest& requ
     bytes.resize(read_size);
     return bytes;
   };
-  return AddContent(read, size, std::nullopt, skips_scan, request);
+  return AddContent(read, size, std::nullopt, skips_scan, content);
 }
 
 Status AddPublishedFile(OriginClient& origin, const TreeReader& reader, const std::string& path,
-                        const RevisionRecord& record, bool skips_scan, PurgeRequest& request) {
+                        const RevisionRecord& record, bool skips_scan, SelectedContent& content) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath names, ParseTreePath(path));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(record.root));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr file, reader.LookUpPath(root, names));
@@ -80,7 +88,7 @@ Status AddPublishedFile(OriginClient& origin, const TreeReader& reader, const st
   const auto read = [&](uint64_t offset, uint64_t length) {
     return ReadFileRange(reader, load_block, *file, offset, length);
   };
-  return AddContent(read, file->size, file->content_hash, skips_scan, request);
+  return AddContent(read, file->size, file->content_hash, skips_scan, content);
 }
 
 bool CanPurge(const nlohmann::json& status) {
@@ -141,18 +149,25 @@ StatusOr<PurgeRequest> MakePurgeRequest(OriginClient& origin, const PurgeSelecti
                           selection.revision.value_or(std::to_string(manifest.revision))));
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(revision));
-  PurgeRequest request;
+  SelectedContent content;
   for (const std::string& path : selection.paths) {
     ZENITH_RETURN_IF_ERROR(
-        AddContext(AddPublishedFile(origin, reader, path, record, selection.skips_scan, request),
+        AddContext(AddPublishedFile(origin, reader, path, record, selection.skips_scan, content),
                    Quote(path)));
   }
   for (const std::string& path : selection.local_paths) {
     ZENITH_RETURN_IF_ERROR(
-        AddContext(AddLocalFile(path, selection.skips_scan, request), Quote(path)));
+        AddContext(AddLocalFile(path, selection.skips_scan, content), Quote(path)));
+  }
+  auto& [request, sharing_fingerprints] = content;
+  if (request.fingerprints.CountHashes() + sharing_fingerprints.CountHashes() <=
+      kMaxFingerprintCount) {
+    for (const auto& [length, hashes] : sharing_fingerprints.hashes()) {
+      for (const uint64_t hash : hashes) request.fingerprints.AddHash(length, hash);
+    }
   }
   if (EncodePurgeRequest(request).size() > kMaxPurgeMessageBytes) return MakeSearchLimitError();
-  return request;
+  return std::move(request);
 }
 
 Status CheckPurgeIsRetained(OriginClient& origin, uint64_t revision) {

@@ -41,6 +41,7 @@ std::string EncodePurgeReport(const PurgeReport& report) {
                         {"tags", report.tags},
                         {"paths", report.paths},
                         {"sharing_files", report.sharing_paths},
+                        {"sharing_files_truncated", report.has_more_sharing_paths},
                         {"packs", report.pack_count},
                         {"origin_revision", report.origin_revision}});
 }
@@ -53,6 +54,9 @@ StatusOr<PurgeReport> DecodePurgeReport(std::string_view text) {
     value.at("tags").get_to(report.tags);
     value.at("paths").get_to(report.paths);
     value.at("sharing_files").get_to(report.sharing_paths);
+    // An origin up to 0.5.0 does not say so.
+    report.has_more_sharing_paths = value.value(
+        "sharing_files_truncated", report.sharing_paths.size() >= kMaxReportedPathCount);
     return report;
   });
 }

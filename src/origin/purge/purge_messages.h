@@ -27,6 +27,7 @@ struct PurgeReport {
   std::set<std::string> paths;  // Of those files; at most kMaxReportedPathCount.
   // Likewise, of other files that use some of the same stored bytes, which therefore stay.
   std::set<std::string> sharing_paths;
+  bool has_more_sharing_paths = false;  // The omitted files keep no more bytes than those.
   uint64_t pack_count = 0;
   uint64_t origin_revision = 0;  // The current one afterwards, which need not be confirmed.
 };

@@ -300,7 +300,8 @@ TEST(TreeRewriterTest, RewritesATreeOfAnyDepth) {
     entry.listing = Listing::FromShards({MakeShard(catalog, *listing)});
   }
   const std::set<Hash> content_hashes = {ComputeHash("secret")};
-  TreeRewriter rewriter(reader, writer, content_hashes, content_hashes);
+  const SharedBytesByContent shared_bytes;
+  TreeRewriter rewriter(reader, writer, content_hashes, shared_bytes);
   ASSERT_OK_AND_ASSIGN(const auto result, rewriter.RewriteCatalog(catalog));
   EXPECT_EQ(result.shard.value().catalog, catalog);
 }

@@ -8,11 +8,11 @@ namespace zenith {
 
 TreeRewriter::TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
                            const std::set<Hash>& content_hashes,
-                           const std::set<Hash>& sharing_hashes)
+                           const SharedBytesByContent& shared_bytes)
     : reader_(reader),
       writer_(writer),
       content_hashes_(content_hashes),
-      sharing_hashes_(sharing_hashes) {}
+      shared_bytes_(shared_bytes) {}
 
 void TreeRewriter::SetRelocations(const PurgedPacks& packs) {
   new_blocks_.clear();
@@ -77,7 +77,7 @@ StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
     const Result& child = results_.at(shard.catalog);
     if (child.shard) shards.push_back(*child.shard);
     for (const std::string& suffix : child.removed_paths) add_path(suffix, result.removed_paths);
-    for (const std::string& suffix : child.sharing_paths) add_path(suffix, result.sharing_paths);
+    result.sharing_paths.AddPaths(path, child.sharing_paths);
   }
   std::vector<Entry> entries;
   for (Entry entry : listing->entries()) {
@@ -86,8 +86,8 @@ StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
       add_path("/" + entry.name, result.removed_paths);
       continue;
     }
-    if (entry.is_file() && sharing_hashes_.contains(entry.content_hash)) {
-      add_path("/" + entry.name, result.sharing_paths);
+    if (entry.is_file() && shared_bytes_.contains(entry.content_hash)) {
+      result.sharing_paths.AddPath(path + "/" + entry.name, shared_bytes_.at(entry.content_hash));
     }
     if (entry.is_directory()) {
       ZENITH_ASSIGN_OR_RETURN(entry.listing,

@@ -7,6 +7,8 @@
 #include <string>
 
 #include "catalog/purge_list.h"
+#include "origin/purge/pack_rewriter.h"
+#include "origin/purge/sharing_paths.h"
 
 namespace zenith {
 
@@ -17,11 +19,11 @@ class TreeRewriter {
   struct Result {
     std::optional<Shard> shard;           // Of the new catalog; unset if it has become empty.
     std::set<std::string> removed_paths;  // At most kMaxReportedPathCount, each after a '/'.
-    std::set<std::string> sharing_paths;  // Likewise, of the files with `sharing_hashes`.
+    SharingPaths sharing_paths;           // Likewise, of the files in `shared_bytes`.
   };
 
   TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
-               const std::set<Hash>& content_hashes, const std::set<Hash>& sharing_hashes);
+               const std::set<Hash>& content_hashes, const SharedBytesByContent& shared_bytes);
 
   // Must not change the relocations of a block that a rewritten catalog uses.
   void SetRelocations(const PurgedPacks& packs);
@@ -44,7 +46,7 @@ class TreeRewriter {
   const TreeReader& reader_;
   const ObjectWriter& writer_;
   const std::set<Hash>& content_hashes_;
-  const std::set<Hash>& sharing_hashes_;
+  const SharedBytesByContent& shared_bytes_;
   std::map<BlockRef, BlockRef> new_blocks_;
   absl::flat_hash_map<ObjectRef, Result> results_;
   std::set<ObjectRef> replaced_objects_;
