@@ -42,7 +42,7 @@ replication::TaskFinished RecoveryTasks::RunTask(replication::RunTask task) {
   std::optional<ObjectRepairer> witnesses;
   if (task.loss_witness_urls) {
     witnesses.emplace(
-        &objects, &http_, [&] { return *task.loss_witness_urls; },
+        &repository_, &http_, [&] { return *task.loss_witness_urls; },
         /*is_origin=*/[] { return true; }, stop_token_);
     synchronizer_.SetFallbackLoader(
         [&](const ObjectRef& object) { return LoadOrProveLoss(objects, *witnesses, object); });

@@ -264,8 +264,7 @@ class ReplicationImpl final : public Replication {
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   MachineDriver<OriginState> machine_;
-  ObjectRepairer repairer_{&repository_.objects(), http_.get(),
-                           [this] { return options_.replica_urls; },
+  ObjectRepairer repairer_{&repository_, http_.get(), [this] { return options_.replica_urls; },
                            /*is_origin=*/[this] { return !IsStandby(); }, stop_token_};
   RepositoryService service_{
       &repository_,

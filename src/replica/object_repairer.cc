@@ -80,7 +80,8 @@ bool ObjectRepairer::IsIrreparableAt(const Hash& hash, uint64_t revision) {
 }
 
 StatusOr<HttpBody> ObjectRepairer::StoreCopy(const Hash& hash, std::string bytes,
-                                             StorePolicy policy, const std::string& source_url) {
+                                             StorePolicy policy, const ObjectRef& purge_list,
+                                             const std::string& source_url) {
   static Counter& repair_count =
       GetCounter("zenith_object_repairs_total", "Absent or corrupt objects fetched again.");
   // A source has the object, even if storing it fails.
@@ -88,8 +89,8 @@ StatusOr<HttpBody> ObjectRepairer::StoreCopy(const Hash& hash, std::string bytes
   objects_.SetIrreparable(hash, false);
   const bool was_corrupt = objects_.IsCorrupt(hash);
   const uint64_t lost_object_count = objects_.GetLostObjectCount();
-  ZENITH_RETURN_IF_ERROR(policy == StorePolicy::kIfMarked ? objects_.PutIfMarked(hash, bytes)
-                                                          : objects_.Put(hash, bytes));
+  ZENITH_RETURN_IF_ERROR(
+      repository_.StoreFetchedObject(hash, bytes, purge_list, policy == StorePolicy::kIfMarked));
   ZENITH_RETURN_IF_ERROR(objects_.Sync(lost_object_count));
   repair_count.Increment();
   if (was_corrupt) LogInfo("repaired object {} from {}", hash, source_url);
@@ -98,6 +99,7 @@ StatusOr<HttpBody> ObjectRepairer::StoreCopy(const Hash& hash, std::string bytes
 
 StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy policy,
                                                std::optional<uint64_t> after_revision) {
+  const ObjectRef purge_list = repository_.GetPurgeList();
   Status error = NotFoundError("no other node has object {}", hash);
   bool is_irreparable = false;
   for (const std::string& url : ListSourcesInOrder(list_source_urls_)) {
@@ -107,7 +109,7 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
       continue;
     }
     if (policy == StorePolicy::kNever) return HttpBody::FromString(*std::move(bytes));
-    return StoreCopy(hash, *std::move(bytes), policy, url);
+    return StoreCopy(hash, *std::move(bytes), policy, purge_list, url);
   }
   if (policy == StorePolicy::kNever) return error;
   // A source that does not answer disproves nothing that an earlier attempt has established.
@@ -118,7 +120,7 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
     for (const std::string& url : ListSourcesInOrder(list_fallback_urls_)) {
       StatusOr<std::string> bytes =
           DownloadOrDemoteSource(url, hash, after_revision, is_irreparable);
-      if (bytes.ok()) return StoreCopy(hash, *std::move(bytes), policy, url);
+      if (bytes.ok()) return StoreCopy(hash, *std::move(bytes), policy, purge_list, url);
     }
   }
   return error;

@@ -16,7 +16,7 @@
 #include "base/thread_pool.h"
 #include "http/client.h"
 #include "http/message.h"
-#include "store/object_store.h"
+#include "replica/repository.h"
 
 namespace zenith {
 
@@ -38,10 +38,11 @@ class ObjectRepairer {
   // While `is_origin`, the sources are all confirming replicas. While a source fails, a repair
   // also tries `list_fallback_urls`. These may be unreachable for good, so their errors are
   // ignored. Request a stop through `stop_token` before destroying this.
-  ObjectRepairer(ObjectStore* objects, HttpClient* http, SourceLister list_source_urls,
+  ObjectRepairer(Repository* repository, HttpClient* http, SourceLister list_source_urls,
                  std::function<bool()> is_origin, std::stop_token stop_token,
                  SourceLister list_fallback_urls = nullptr)
-      : objects_(*objects),
+      : repository_(*repository),
+        objects_(repository->objects()),
         http_(*http),
         list_source_urls_(std::move(list_source_urls)),
         list_fallback_urls_(std::move(list_fallback_urls)),
@@ -49,6 +50,7 @@ class ObjectRepairer {
         stop_token_(std::move(stop_token)) {}
 
   // Durably stores a verified copy. Returns kNotFound only if every source denies having one.
+  // Returns kAborted if Repository::StoreFetchedObject refuses it.
   // After a failure, the store knows whether a corrupt object is irreparable.
   Status Repair(const Hash& hash);
   // Like Repair, for a caller that does not know whether the object is still needed. Stores nothing
@@ -88,10 +90,11 @@ class ObjectRepairer {
   StatusOr<HttpBody> FetchObject(const Hash& hash, StorePolicy policy,
                                  std::optional<uint64_t> after_revision);
   StatusOr<HttpBody> StoreCopy(const Hash& hash, std::string bytes, StorePolicy policy,
-                               const std::string& source_url);
+                               const ObjectRef& purge_list, const std::string& source_url);
   bool ShouldAskSources(const Hash& hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void FinishDownload(const Hash& hash, const StatusOr<HttpBody>& body);
 
+  Repository& repository_;
   ObjectStore& objects_;
   HttpClient& http_;
   const SourceLister list_source_urls_;

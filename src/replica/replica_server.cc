@@ -397,7 +397,7 @@ class ReplicaServerImpl final : public ReplicaServer {
        .stop_token = stop_token_,
        .on_head_changed = [this] { HandleNewHead(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairBeforeAdoption, this)}};
-  ObjectRepairer repairer_{&repository_->objects(),
+  ObjectRepairer repairer_{repository_.get(),
                            http_.get(),
                            [this] { return ListSourceUrls(); },
                            /*is_origin=*/[] { return false; },
