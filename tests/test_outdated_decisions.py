@@ -23,7 +23,7 @@ from test_import_cvmfs import run_import
 from test_purge_overlap import run_around
 from test_tag_moves import list_tags
 
-LARGE_CONTENT = random.Random(1).randbytes(2 << 20)
+LARGE_CONTENT = random.Random(1).randbytes(12 << 20)  # Its upload precedes the review.
 
 
 @pytest.fixture
@@ -188,7 +188,7 @@ def test_upload_that_arrives_after_the_confirmation_is_refused(app_cluster, tmp_
     delayed_bodies = []
 
     def delay_first_upload(request_body, forward):
-        if len(request_body) < len(LARGE_CONTENT) // 4 or delayed_bodies:
+        if len(request_body) < 1 << 20 or delayed_bodies:
             return forward()
         delayed_bodies.append(request_body)
         raise ConnectionResetError()
