@@ -165,7 +165,8 @@ def test_export_keeps_any_attribute_name(cluster, output, tmp_path, export_forma
 
 
 @for_each_format
-@pytest.mark.parametrize("target", ["v1/bin/../lib", "v1/lib/a/../../bin/../lib", "v1/$(DIRECTORY)"])
+@pytest.mark.parametrize("target",
+                         ["v1/bin/../lib", "v1/lib/a/../../bin/../lib", "v1/$(DIRECTORY)"])
 def test_exported_symlink_resolves_as_on_a_mount(cluster, output, export_format, target):
     cluster.publish({"v1/bin/program": "", "v1/lib/a/file": "1", "current": Path(target)}, "app")
     options = ["app/current", "--variant=DIRECTORY=lib"]

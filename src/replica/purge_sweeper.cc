@@ -80,6 +80,9 @@ Status RemovePurgedPacks(Repository& repository, const Manifest& manifest, bool 
     ZENITH_ASSIGN_OR_RETURN(unscanned_packs,
                             ListUnscannedPacks(repository, manifest, stored_objects, walker));
   }
+  // A running backup may have copied a manifest that needs these packs. This one does not, and
+  // a full disk must not prevent the purge.
+  repository.retired_manifests().Add(repository.GetHead()->text).IgnoreError();
   for (int round = 0; round < kCatchUpRoundCount; ++round) ZENITH_RETURN_IF_ERROR(mark_head());
   ZENITH_RETURN_IF_ERROR(repository.leases().RunSweep([&](const ObjectLeases::LeaseCounts& leases) {
     ZENITH_RETURN_IF_ERROR(mark_head());
