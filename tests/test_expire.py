@@ -293,3 +293,32 @@ def test_variable_below_a_default_is_refused(cluster):
     publish_nightlies(cluster)
     cluster.run_publisher_command("publish", "--symlink=sw/selected=$(VIEW:-nightly)/$(DAY)")
     assert '"/sw/selected"' in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+
+
+@pytest.mark.parametrize("change, expected_names", [
+    ({"Mon/a": "Mon", "Mon/b": "Mon"}, ["Mon", "Wed"]), ({"Mon/a": "hotfix"}, None)],
+    ids=["identical build", "hotfix"])
+def test_publish_of_the_parent_renews_an_entry_only_if_all_its_files_are_new(
+        cluster, tmp_path, change, expected_names):
+    source = tmp_path / "source"
+    for day in ("Mon", "Tue", "Wed"):
+        cluster.publish(write_tree(source, {f"{day}/a": day, f"{day}/b": day}), "sw/nightly")
+    write_tree(source, change)
+    for name in change:
+        os.utime(source / name, (1, 1))
+    cluster.publish(source, "sw/nightly")
+    if expected_names is None:
+        assert "cannot tell" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=2")
+    else:
+        run_expire(cluster, "--keep-last=2")
+        assert list_names(cluster, "sw/nightly") == expected_names
+
+
+def test_fresh_copy_of_the_parent_renews_no_entry(cluster, tmp_path):
+    for count in (1, 2, 3):
+        source = write_tree(tmp_path / "source", {f"{name}/a": name for name in "cba"[:count]})
+        for path in source.glob("*/a"):
+            os.utime(path, (count, count))
+        cluster.publish(source, "sw/nightly")
+    run_expire(cluster, "--keep-last=2")
+    assert list_names(cluster, "sw/nightly") == ["a", "b"]

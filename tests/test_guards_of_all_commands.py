@@ -62,7 +62,7 @@ def test_pipe_guard_needs_no_path_of_standard_input(cluster, tmp_path):
 
 
 def test_no_command_removes_most_releases_of_a_deeper_directory(cluster, tmp_path):
-    others = make_tree("arm/v1", "ppc/v1")
+    others = make_tree("arm/v1", "ppc/v1") | {"x86/.db/index": "1", "x86/modulefiles/app": "1"}
     cluster.publish(others | make_tree("x86/v4"), "app")
     cluster.run_publisher_command("cp", "app", "copy")
     cluster.publish(others | make_tree("x86/v1", "x86/v2", "x86/v3"), "app")
@@ -73,7 +73,10 @@ def test_no_command_removes_most_releases_of_a_deeper_directory(cluster, tmp_pat
                       "rollback 1 --path=app", f"transaction {directory} -- sh -c '{script}'"):
         message = run_shell(cluster, f"zenith {arguments}").stderr
         assert 'releases in "/app/x86" (rule remove-subdirectories)' in message, arguments
-    assert list_names(cluster, "app/x86") == ["v1", "v2", "v3"]
+    emptied = write_tree(tmp_path / "emptied", others | make_tree("x86/v3") | {
+        "x86/v1": None, "x86/v2": None})
+    assert "remove-subdirectories" in get_refusal(cluster, "publish", emptied, "--path=app")
+    assert list_names(cluster, "app/x86") == [".db", "modulefiles", "v1", "v2", "v3"]
     cluster.publish(others | make_tree("x86/w1", "x86/w2", "x86/w3"), "app")
     cluster.publish(source, "app", "--allow=remove-subdirectories")
 

@@ -1,6 +1,8 @@
 """The publisher keeps or omits each setting of an image that may hold a credential."""
 
 import json
+import random
+import string
 
 import pytest
 
@@ -17,6 +19,7 @@ ORDINARY_VALUES = {
     "NVIDIA_REQUIRE_CUDA": "cuda>=12.4 brand=tesla,driver>=470,driver<471 brand=nvidiartx",
     "SPACK": "/spack/linux-rhel9-x86_64_v3/gcc-13.2.0/zlib-1.3-4bx7kq2mzv6wj5hnd3tfr7ycs2lpg5xa",
     "JAVA_TOOL_OPTIONS": "-XX:+UseG1GC -XX:MaxRAMPercentage=75 -XX:+HeapDumpOnOutOfMemoryError",
+    "PYTHON_GET_PIP_URL": "https://host/get-pip/raw/" + "0f3a" * 10 + "/public/get-pip.py",
     "MODEL": "/opt/sk-learn/npm_modules", "PWD": "/home/user",
 }
 SUSPECT_PUBLIC_VALUES = {
@@ -110,3 +113,13 @@ def test_excluded_configuration_needs_no_choice(cluster, tmp_path):
     assert "--omit-setting" in get_refusal(cluster, layout, "--exclude=oci-config.json")
     cluster.publish(layout, "image", "--exclude=/.singularity.d")
     assert list_paths(cluster) == ["file"]
+
+
+@pytest.mark.parametrize("prefix, alphabet", [
+    ("", string.ascii_letters), ("", string.ascii_letters + string.digits),
+    ("shop_", "0123456789abcdef"), ("https://host/", "0123456789abcdef")])
+def test_random_tokens_are_refused(cluster, tmp_path, prefix, alphabet):
+    values = {f"SERVICE_{index}": prefix + "".join(random.choices(alphabet, k=32))
+              for index in range(500)}
+    message = get_refusal(cluster, write_configured_image(tmp_path, make_config(values)))
+    assert message.count('"SERVICE_') >= 495

@@ -136,3 +136,11 @@ def test_acl_in_a_vendor_format_is_refused(cluster, tmp_path, kind):
         assert '"/app/tool" has an ACL' in message and "--allow unknown-acl" in message
         for option in ("--allow=unknown-acl", "--world-readable"):
             cluster.publish(source, "app", option)
+
+
+def test_vendor_acl_of_the_top_directory_of_an_archive_is_refused(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"tool": "1"})
+    os.setxattr(source, "security.NTACL", b"1")
+    archive = tmp_path / "source.tar"
+    subprocess.check_call(["tar", "--xattrs", "-cf", archive, "-C", source, "."])
+    assert '"/app" has an ACL' in get_refusal(cluster, "publish", archive, "--path=app")

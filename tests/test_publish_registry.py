@@ -184,3 +184,13 @@ def test_base_tag_that_moves_during_the_download_hides_no_conflict(cluster, regi
         lambda: cluster.publish({"tool": "hotfix"}, "image", "--tag=base", "--move-tag"))
     cluster.run_publisher_command("publish", registry.image, "--path=image", "--force",
                                   "--base-revision=base", expected_exit_code=4)
+
+
+def test_tag_that_moves_away_and_back_gets_the_content_of_its_digest(cluster, registry):
+    digest = registry.latest
+    # skopeo resolves the tag with two requests.
+    registry.pending_actions += [lambda: registry.push_image("withdrawn"), *[lambda: None] * 2]
+    registry.on_blob_request = lambda: setattr(registry, "latest", digest)
+    cluster.run_publisher_command("publish", registry.image + ":latest", "--path=image")
+    assert read_file(cluster, HOST_ARCHITECTURE) == "1"
+    assert digest in read_file(cluster, ".singularity.d/registry-source")

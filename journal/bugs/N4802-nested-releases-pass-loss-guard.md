@@ -17,6 +17,7 @@ The guard counts the lost subdirectories of the written directory, and `x86_64` 
 
 It was first ruled no bug, because a check of deeper levels would refuse a next build that renames its inner directories. A rename keeps their number, however.
 So `remove-subdirectories` also refuses a change that leaves a deeper directory with fewer than half as many releases. The search enters no release.
+The first version judged a directory by its first name, so a tester's `modulefiles` disabled it; it now counts the releases.
 
 ## Cost
 

@@ -39,7 +39,8 @@ An image with suspect names needs one option for each.
 
 That fix published a generated token without a known prefix under an ordinary name, which 0.4.0 had omitted. No rule can separate it from a public identifier,
 but a refusal need not: a value with 20 random letters of both cases, or a hexadecimal one of 32 digits whose name declares no checksum, is refused too.
-A false match costs one `--keep-setting`, and never changes what is published.
+A tester found that 6% of 32 random letters and digits passed, 24% of 32 letters, and every hexadecimal token with a prefix. Long values now also count by their share of
+capitals, and hexadecimal words inside a value count too. A false match costs one `--keep-setting`, and never changes what is published.
 
 ## Tests
 

@@ -16,6 +16,9 @@ The comparison of two revisions counted modes, attributes and hard links as cont
 
 Unless an operation replaces that very path, only other names, types, content hashes or symlink targets renew an entry. That also covers a new publish of the parent.
 
+A tester then showed that such a publish took a hotfix for a replacement, and missed an identical new build. An entry is now new if all its files are, old if none is, and
+otherwise of uncertain age. A new mtime counts only if the revision keeps those of a sibling, because a fresh copy of the source changes them all.
+
 ## Tests
 
-`test_change_of_metadata_does_not_renew_an_entry` in tests/test_expire.py.
+`test_change_of_metadata_does_not_renew_an_entry` and `test_publish_of_the_parent_renews_an_entry_only_if_all_its_files_are_new` in tests/test_expire.py.

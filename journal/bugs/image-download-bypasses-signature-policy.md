@@ -18,7 +18,8 @@ The download names what the user gave. The digest is fetched again afterwards, a
 
 ## Cost
 
-One more manifest request. A tag that moves away and back within one download gets the content of one image with the recorded digest of the other; both have passed the policy.
+Three more runs of skopeo. The first fix compared only the digests before and after. A tester moved the tag away and back within one download, and `--if-changed` then kept the withdrawn
+image. The downloaded configuration is now compared with that of the digest too, unless the registry shows none, as with schema 1 or a mirror only for tags.
 
 ## Tests
 

@@ -15,7 +15,7 @@ The publisher evaluates only POSIX and NFSv4 ACLs.
 ## Fix
 
 The rule `unknown-acl` refuses an entry with one of eleven such attributes, in directories and archives. The clients of SMB and AFS do not list theirs, so a file system
-without POSIX and NFSv4 ACLs is asked for them by name. The test uses a FUSE mock; no real SMB or AFS client was tried.
+without POSIX and NFSv4 ACLs is asked for them by name. A tester found that the top directory of an archive had been left out. The test uses a FUSE mock; no real SMB or AFS client was tried.
 
 ## Cost
 

@@ -55,7 +55,9 @@ Status ArchiveTree::AddMember(const ArchiveMember& member, MemberRecord record) 
   }
   if (path.empty()) {
     if (!record.entry.is_directory()) return InvalidArgumentError("the root is not a directory");
-    root_ = {.entry = record.entry};
+    root_ = {.entry = record.entry,
+             .has_dropped_attributes = record.has_dropped_attributes,
+             .has_unknown_acl = record.has_unknown_acl};
     return OkStatus();
   }
   record.entry.name = path.back();

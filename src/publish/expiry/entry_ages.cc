@@ -66,8 +66,10 @@ Status CheckOrder(const DatedEntry& older, const DatedEntry& newer, AgeOrder ord
     return has_lower_mtime ? OkStatus() : refuse("they have the same mtime", "name");
   if (older.published.last < newer.published.first) return OkStatus();
   if (older.published.first != older.published.last || older.published != newer.published) {
-    return refuse("an expired or unrecorded revision may have published or restored one of them",
-                  "name or --sort-by mtime");
+    return refuse(
+        "an expired revision, or one that wrote the whole directory, may have replaced or only "
+        "edited one of them",
+        "name or --sort-by mtime");
   }
   if (has_lower_mtime && HasLowerName(older, newer)) return OkStatus();
   return refuse("the same revision has published both", "name or --sort-by mtime");
@@ -97,7 +99,9 @@ class AgeLimit {
     if (dated.published.last <= last_old_revision_) return false;
     if (dated.published.first > last_old_revision_) return true;
     return FailedPreconditionError(
-        "cannot tell when {} was published, because gc has expired the revisions before {}; "
+        "cannot tell when {} was published, because gc has expired the revisions before {}, or "
+        "that one "
+        "may have replaced or only edited it; "
         "nothing was changed; give --sort-by mtime, or a longer --keep to gc",
         Quote(dated.entry->name), dated.published.last);
   }

@@ -25,18 +25,45 @@ bool MayChangeDirectory(const OperationLog& log, const TreePath& directory_path)
          });
 }
 
-// Ignores modes, owners, mtimes, attributes and hard links.
-StatusOr<bool> HaveDifferentData(const TreeReader& reader, const Entry& before,
-                                 const Entry& after) {
-  bool is_different = false;
+enum class Renewal : uint8_t { kNo, kPossible, kCertain };
+
+// An entry is new if all its files are, and old if none is. A mixture may be a hotfix as well as a
+// new build. Modes, owners, attributes and hard links do not count.
+StatusOr<Renewal> CompareFiles(const TreeReader& reader, const Entry& before, const Entry& after,
+                               bool compares_mtimes) {
+  bool has_new_file = false;
+  bool has_old_file = false;
+  uint64_t unvisited_count = GetSubtreeCounts(after).entry_count;
   const auto visit = [&](const TreePath& /*path*/, const Entry* left, const Entry* right) {
-    is_different |= left == nullptr || right == nullptr || left->type != right->type ||
-                    left->content_hash != right->content_hash ||
-                    left->symlink_target != right->symlink_target;
-    return !is_different;
+    if (IsDirectory(left) && IsDirectory(right)) {
+      --unvisited_count;
+      return !has_new_file || !has_old_file;
+    }
+    if (right != nullptr) unvisited_count -= GetSubtreeCounts(*right).entry_count;
+    const bool is_old = left != nullptr && right != nullptr && left->type == right->type &&
+                        left->content_hash == right->content_hash &&
+                        left->symlink_target == right->symlink_target &&
+                        (!compares_mtimes || left->mtime == right->mtime);
+    (is_old ? has_old_file : has_new_file) = true;
+    return false;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, visit));
-  return is_different;
+  if (!has_new_file) return Renewal::kNo;
+  return has_old_file || unvisited_count > 0 ? Renewal::kPossible : Renewal::kCertain;
+}
+
+// A source that is a fresh copy gives every file a new mtime, which then shows nothing.
+StatusOr<bool> KeepsMtimes(const TreeReader& reader, const EntryPtr& before, const EntryPtr& after,
+                           std::span<const Entry> entries) {
+  for (const Entry& entry : entries) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader.LookUpPath(before, {&entry.name, 1}));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, {&entry.name, 1}));
+    if (old_child == nullptr || new_child == nullptr) continue;
+    ZENITH_ASSIGN_OR_RETURN(const Renewal renewal,
+                            CompareFiles(reader, *old_child, *new_child, /*compares_mtimes=*/true));
+    if (renewal == Renewal::kNo) return true;
+  }
+  return false;
 }
 
 bool ReplacesExactPath(const OperationLog& log, const TreePath& path) {
@@ -46,17 +73,23 @@ bool ReplacesExactPath(const OperationLog& log, const TreePath& path) {
 }
 
 // Whether the revision with `log` has created the entry at `path` or replaced it by another.
-StatusOr<bool> IsRenewed(const TreeReader& reader, const OperationLog& log, const TreePath& path,
-                         const Entry* before, const Entry* after) {
+StatusOr<Renewal> DetectRenewal(const TreeReader& reader, const OperationLog& log,
+                                const TreePath& path, const Entry* before, const Entry* after,
+                                bool keeps_mtimes) {
   if (before == nullptr || after == nullptr || before->type != after->type ||
       ReplacesExactPath(log, path))
-    return true;
-  const bool is_parent_replaced =
+    return Renewal::kCertain;
+  const bool is_written =
       std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
-        return operation.ReplacesPath() && HasPathPrefix(path, operation.path);
+        const bool is_overlaid = operation.type == Operation::Type::kOverlay && after->is_file();
+        return (operation.ReplacesPath() || is_overlaid) && HasPathPrefix(path, operation.path);
       });
-  if (!is_parent_replaced && !after->is_file()) return false;
-  return HaveDifferentData(reader, *before, *after);
+  if (!is_written && !after->is_file()) return Renewal::kNo;
+  // A transaction may have built the same file again, or only have touched it.
+  if (!is_written && before->content_hash == after->content_hash) {
+    return before->mtime == after->mtime ? Renewal::kNo : Renewal::kPossible;
+  }
+  return CompareFiles(reader, *before, *after, keeps_mtimes);
 }
 
 // Returns the revision from which a rollback in `log` has restored `path`, if there is one.
@@ -135,6 +168,7 @@ StatusOr<std::vector<RevisionRange>> FindPublishRevisions(const TreeReader& read
     if (!has_gap && !MayChangeDirectory(log, directory_path)) continue;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr before, LoadEntry(reader, previous, directory_path));
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr after, LoadEntry(reader, record, directory_path));
+    ZENITH_ASSIGN_OR_RETURN(const bool keeps_mtimes, KeepsMtimes(reader, before, after, entries));
     for (UndatedEntry& entry : std::exchange(undated, {})) {
       ZENITH_ASSIGN_OR_RETURN(const bool is_in_history,
                               FollowRollback(records, record, log, entry));
@@ -144,18 +178,21 @@ StatusOr<std::vector<RevisionRange>> FindPublishRevisions(const TreeReader& read
       }
       // Equal trees do not show that nothing happened between them: an expired revision may have
       // published the same entry again, or restored one of any age.
-      bool is_renewed = ReplacesExactPath(log, entry.path);
+      Renewal renewal = ReplacesExactPath(log, entry.path) ? Renewal::kCertain : Renewal::kPossible;
       if (!has_gap) {
         const std::span name(&entry.path.back(), 1);
         ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader.LookUpPath(before, name));
         ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, name));
-        ZENITH_ASSIGN_OR_RETURN(
-            is_renewed, IsRenewed(reader, log, entry.path, old_child.get(), new_child.get()));
+        ZENITH_ASSIGN_OR_RETURN(renewal, DetectRenewal(reader, log, entry.path, old_child.get(),
+                                                       new_child.get(), keeps_mtimes));
       }
-      if (is_renewed || has_gap || !log.is_complete)
+      if (renewal != Renewal::kNo || !log.is_complete)
         entry.range->last = std::max(entry.range->last, record.revision);
-      if (is_renewed) entry.range->first = record.revision;
-      if (!is_renewed && !has_gap) undated.push_back(std::move(entry));
+      if (renewal == Renewal::kCertain) {
+        entry.range->first = record.revision;
+      } else if (!has_gap) {
+        undated.push_back(std::move(entry));
+      }
     }
   }
   return ranges;

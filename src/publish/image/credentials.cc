@@ -13,6 +13,8 @@
 namespace zenith {
 namespace {
 
+constexpr size_t kMinTokenLength = 32;
+
 // Over HTTP, many services take a token in place of the user name.
 bool HasUrlWithCredential(std::string_view text) {
   constexpr std::string_view kSchemeEnd = "://";
@@ -116,9 +118,15 @@ bool IsRandomText(std::string_view text) {
   }
   const auto separator_count =
       static_cast<size_t>(std::ranges::count_if(text, std::not_fn(absl::ascii_isalnum)));
-  return text.size() >= kMinLength && std::ranges::any_of(text, absl::ascii_isupper) &&
-         std::ranges::any_of(text, absl::ascii_islower) && 8 * separator_count <= text.size() &&
-         5 * word_letter_count <= 2 * text.size();
+  const auto upper_count = static_cast<size_t>(std::ranges::count_if(text, absl::ascii_isupper));
+  const auto lower_count = static_cast<size_t>(std::ranges::count_if(text, absl::ascii_islower));
+  const size_t rarer_case_count = std::min(upper_count, lower_count);
+  if (text.size() < kMinLength || rarer_case_count == 0 || 8 * separator_count > text.size())
+    return false;
+  // Random letters form some words by chance, but no long name has this many capitals.
+  return 5 * word_letter_count <= 2 * text.size() ||
+         (text.size() >= kMinTokenLength && separator_count == 0 &&
+          3 * rarer_case_count >= std::max(upper_count, lower_count));
 }
 
 }  // namespace
@@ -139,17 +147,21 @@ bool IsCredentialName(std::string_view name) {
 }
 
 bool MayBeGeneratedToken(std::string_view name, std::string_view value) {
-  constexpr size_t kMinHexadecimalLength = 32;
-  if (value.size() >= kMinHexadecimalLength && std::ranges::all_of(value, absl::ascii_isxdigit)) {
-    return !IsChecksumName(name);
-  }
+  const auto is_suspect = [&](std::string_view word) {
+    if (word.size() < kMinTokenLength || !std::ranges::all_of(word, absl::ascii_isxdigit))
+      return IsRandomText(word);
+    // Paths and URLs often name a commit or a SHA-256 digest.
+    const bool is_hash_in_path =
+        (word.size() == 40 || word.size() == 64) && value.find('/') != std::string_view::npos;
+    return !IsChecksumName(name) && !is_hash_in_path;
+  };
   // Base64 has the characters +, /, - and _, which also separate a token from its prefix.
-  const auto has_random_word = [&](const char* separators) {
+  const auto has_suspect_word = [&](const char* separators) {
     const std::vector<std::string> words =
         absl::StrSplit(std::string(value), absl::ByAnyChar(separators));
-    return std::ranges::any_of(words, IsRandomText);
+    return std::ranges::any_of(words, is_suspect);
   };
-  return has_random_word(" \t\n\"'=:,;&?.@") || has_random_word(" \t\n\"'=:,;&?.@+/-_");
+  return has_suspect_word(" \t\n\"'=:,;&?.@") || has_suspect_word(" \t\n\"'=:,;&?.@+/-_");
 }
 
 bool HasCredentialSyntax(std::string_view text) {

@@ -55,6 +55,29 @@ StatusOr<std::string> FetchDigest(const std::string& reference) {
   return line.substr(0, line.find('\n'));
 }
 
+StatusOr<std::string> RunSkopeoForPlatform(const std::string& platform_text,
+                                           std::vector<std::string> arguments) {
+  const Platform platform = Platform::Parse(platform_text);
+  arguments.insert(arguments.begin() + 1,
+                   {"--override-os=" + platform.os, "--override-arch=" + platform.architecture,
+                    "--override-variant=" + platform.variant});
+  return RunSkopeo(arguments);
+}
+
+// Compares the configurations, which list the layers' hashes. Returns false if the registry shows
+// none for the digest, as with schema 1, or behind a mirror that is only for tags.
+bool HaveDifferentContent(const std::string& platform, const std::string& pinned_reference,
+                          const std::string& layout) {
+  const auto fetch_config = [&](const std::string& reference) {
+    const std::string text =
+        RunSkopeoForPlatform(platform, {"inspect", "--config", reference}).value_or("");
+    return ParseBoundedJson(text).value_or(nlohmann::json());
+  };
+  const nlohmann::json expected = fetch_config(pinned_reference);
+  const nlohmann::json::json_pointer first_layer("/rootfs/diff_ids/0");
+  return expected.contains(first_layer) && expected != fetch_config(layout);
+}
+
 // Removes what this user's killed publishers have left.
 void RemoveAbandonedDirectories() {
   std::error_code error;
@@ -112,20 +135,21 @@ StatusOr<std::string> RegistryImage::DownloadLayout() {
   }
   directory_ = std::move(directory);
   ZENITH_ASSIGN_OR_RETURN(lock_, LockFile(directory_ + "/lock"));
-  const Platform platform = Platform::Parse(platform_);
+  const std::string layout = "oci:" + directory_ + "/layout:image";
   // Signature policies and mirrors depend on the tag, so the copy must not name the digest instead.
   for (int count = 0; count < kMaxDownloadCount; ++count) {
     std::error_code error;
     std::filesystem::remove_all(directory_ + "/layout", error);
     if (error) return ErrnoError(error.value(), fmt::format("cannot empty {}", Quote(directory_)));
     ZENITH_RETURN_IF_ERROR(
-        RunSkopeo({"copy", "--quiet", "--remove-signatures", "--retry-times=3",
-                   "--override-os=" + platform.os, "--override-arch=" + platform.architecture,
-                   "--override-variant=" + platform.variant, reference_,
-                   "oci:" + directory_ + "/layout:image"})
+        RunSkopeoForPlatform(platform_, {"copy", "--quiet", "--remove-signatures",
+                                         "--retry-times=3", reference_, layout})
             .status());
+    const std::string pinned_reference = name_ + "@" + digest_;
     ZENITH_ASSIGN_OR_RETURN(const std::string digest, FetchDigest(reference_));
-    if (std::exchange(digest_, digest) == digest) return directory_ + "/layout";
+    if (std::exchange(digest_, digest) == digest &&
+        !HaveDifferentContent(platform_, pinned_reference, layout))
+      return directory_ + "/layout";
   }
   return UnavailableError(
       "{} got another digest during each of {} downloads; nothing was changed; name a digest "

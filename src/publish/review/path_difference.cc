@@ -56,6 +56,47 @@ StatusOr<bool> LosesMostSubdirectories(TreeChange change, bool is_root) {
   }
 }
 
+// Each added directory makes up for one lost release, since a build may rename it.
+StatusOr<bool> LosesMostReleases(const TreeReader& reader, const Entry& before,
+                                 const Entry& after) {
+  std::vector<EntryPtr> lost_directories;
+  uint64_t added_count = 0;
+  const auto visit = [&](const TreePath& path, const Entry* old_entry,
+                         const Entry* entry) -> StatusOr<bool> {
+    if (path.empty()) return true;
+    if (IsDirectory(old_entry)) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_emptied, IsEmptied(reader, old_entry, entry));
+      if (is_emptied || !IsDirectory(entry))
+        lost_directories.push_back(std::make_shared<Entry>(*old_entry));
+    } else if (IsDirectory(entry)) {
+      ++added_count;
+    }
+    return false;
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, visit));
+  if (lost_directories.size() < added_count + 2) return false;
+  const auto count_releases = [&](const std::vector<EntryPtr>& directories,
+                                  uint64_t max_count) -> StatusOr<uint64_t> {
+    uint64_t count = 0;
+    for (const EntryPtr& directory : directories) {
+      if (count == max_count) break;
+      ZENITH_ASSIGN_OR_RETURN(const bool is_release, StartsWithInstallation(reader, directory));
+      if (is_release) ++count;
+    }
+    return count;
+  };
+  ZENITH_ASSIGN_OR_RETURN(uint64_t lost_count, count_releases(lost_directories, UINT64_MAX));
+  lost_count -= std::min(lost_count, added_count);
+  std::vector<EntryPtr> old_directories;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(before, 0, [&](const Entry& child) {
+    if (child.is_directory()) old_directories.push_back(std::make_shared<Entry>(child));
+    return true;
+  }));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t old_count,
+                          count_releases(old_directories, 2 * lost_count));
+  return IsMajorLoss(lost_count, old_count, /*is_root=*/false);
+}
+
 // In a transaction, a subdirectory whose name is gone may have been renamed, which keeps the
 // numbers of subdirectories and entries. So can a new release, which `renamed_paths` tells apart.
 StatusOr<bool> LosesMostSubdirectoriesDespiteRenames(const TreeChange& change,
@@ -107,15 +148,9 @@ StatusOr<std::optional<TreePath>> FindDirectoryThatLosesReleases(const TreeChang
                             CountSubdirectories(target.reader, std::make_shared<Entry>(*before)));
     if (old_parts.IsOneInstallation()) return false;
     if (path.empty() || old_parts.count < 2) return old_parts.count > 0;
-    ZENITH_ASSIGN_OR_RETURN(const auto new_parts,
-                            CountSubdirectories(target.reader, std::make_shared<Entry>(*after)));
-    if (!IsMajorLoss(old_parts.count - std::min(old_parts.count, new_parts.count), old_parts.count,
-                     /*is_root=*/false)) {
-      return true;
-    }
-    ZENITH_ASSIGN_OR_RETURN(const bool holds_releases,
-                            StartsWithInstallation(target.reader, old_parts.first));
-    if (holds_releases) found_path = path;
+    ZENITH_ASSIGN_OR_RETURN(const bool loses_releases,
+                            LosesMostReleases(target.reader, *before, *after));
+    if (loses_releases) found_path = path;
     return true;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(target.reader, target.before.get(), target.after.get(), visit));
