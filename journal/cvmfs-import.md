@@ -1,5 +1,7 @@
 # Importing a CernVM-FS repository
 
+[import-records.md](import-records.md) supersedes how the state is kept.
+
 ## Problem
 
 The only way over was to publish from a CernVM-FS mount. That needs its client, reads every file through FUSE one request at a time, compares the whole

@@ -112,6 +112,21 @@ def test_copies_have_their_own_links_and_equal_catalogs(cluster, source):
         for names in LINKS]
 
 
+def test_copies_share_no_file_with_anything_outside_them(cluster, source):
+    cluster.publish(source, "app/v1")
+    cluster.publish(source, "app/v2")
+    for original, copy in (("v1/bin", "v1/new"), ("v1/bin/a", "v1/bin/new"), ("v1/lib", "libs/v1"),
+                           ("v2/lib", "libs/v2")):
+        cluster.run_publisher_command("cp", f"app/{original}", f"app/{copy}", "--force")
+    tree = get_current_tree(cluster)
+    links = list_links(tree)
+    assert links == sorted([
+        *([f"{version}/{name}" for name in names] for version in ("v1", "v2") for names in LINKS),
+        ["v1/new/a", "v1/new/b"], ["libs/v1/d", "libs/v1/e"], ["libs/v2/d", "libs/v2/e"]])
+    assert all(os.lstat(tree / name).st_nlink == len(names) for names in links for name in names)
+    assert os.stat(tree / "libs/v1/deep/c").st_nlink == os.stat(tree / "v1/bin/new").st_nlink == 1
+
+
 def test_switch_replaces_one_name_and_changed_attributes(cluster, source):
     cluster.publish(source, "app", "--exclude=lib/e")
     tree = get_current_tree(cluster)

@@ -97,6 +97,24 @@ def test_ordinary_user_mounts_through_fusermount(run_script):
 
 
 @pytest.mark.skipif(not shutil.which("fusermount3"), reason="needs fusermount3")
+def test_thread_that_hidepid_hides_follows_no_live_symlink(run_script, cluster):
+    cluster.publish({"file": "linked\n", "link": Path("file")}, "/links")
+    output = run_script("""
+        mount -t proc -o hidepid=2 proc /proc
+        $AS_USER $MOUNT
+        $AS_USER cat mount/links/link
+        $AS_USER /usr/bin/python3 -c 'import ctypes
+ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)  # PR_SET_DUMPABLE
+print(open("mount/links/file").read(), end="")
+try:
+    open("mount/links/link")
+except OSError as error:
+    print(error.strerror)'
+    """)
+    assert output == ["linked", "linked", "Input/output error"]
+
+
+@pytest.mark.skipif(not shutil.which("fusermount3"), reason="needs fusermount3")
 def test_transaction_on_a_mount_through_fusermount_keeps_owners(run_script, cluster):
     output = run_script(f"""
         $AS_USER $MOUNT

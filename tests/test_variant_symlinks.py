@@ -45,6 +45,7 @@ def assert_variant(directory, name):
         ([], [TARGET, str(RELEASE["both"]), "$(DRIVER)/lib"]),
         (["--variant-symlinks"], ["x86/bin", "x86-/no/ne-$(unclosed", "$(DRIVER)/lib"]),
         (["--variant=ARCH=arm", "--variant=DRIVER=/d"], ["arm/bin", "arm-/d-$(unclosed", "/d/lib"]),
+        (["--variant=ARCH=", "--variant=DRIVER="], [TARGET, "--$(unclosed", "$(DRIVER)/lib"]),
     ],
 )
 def test_targets_follow_only_the_mount_options(cluster, monkeypatch, options, expected_targets):

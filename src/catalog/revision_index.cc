@@ -103,9 +103,10 @@ StatusOr<uint64_t> ParseTagEntry(const Entry& entry) {
 
 TagHistory ParseTagHistory(const Entry& link) {
   std::vector<std::string_view> fields = SplitText(link.symlink_target, ',');
-  fields.resize(4);
+  fields.resize(5);
   const auto parse_field = [&](size_t index) { return ParseUint64(fields[index]).value_or(0); };
-  return {parse_field(0), parse_field(1), parse_field(2), parse_field(3)};
+  return {parse_field(0), parse_field(1), parse_field(2), parse_field(3),
+          PercentDecode(fields[4]).value_or("")};
 }
 
 }  // namespace
@@ -212,6 +213,13 @@ StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
 StatusOr<TagHistory> RevisionIndex::GetTagHistory(const std::string& name) const {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, FindEntry({kTagHistoryDirectory, name}));
   return link != nullptr ? ParseTagHistory(*link) : TagHistory();
+}
+
+StatusOr<std::string> RevisionIndex::GetTagPublishId(const std::string& name) const {
+  ZENITH_ASSIGN_OR_RETURN(const TagHistory history, GetTagHistory(name));
+  if (!history.publish_id.empty()) return history.publish_id;
+  ZENITH_ASSIGN_OR_RETURN(const auto record, FindRevision(history.changed_by));
+  return record ? record->publish_id : "";
 }
 
 StatusOr<ObjectRef> RevisionIndex::GetReplacedObject(const Hash& hash) const {
@@ -369,9 +377,9 @@ Status RevisionIndex::SetTagOwner(const ObjectWriter& writer, const std::string&
 
 Status RevisionIndex::SetTagHistory(const ObjectWriter& writer, const std::string& name,
                                     const TagHistory& history) {
-  std::string target = fmt::format("{},{}", history.changed_by, history.highest_revision);
-  if (history.expiry_run_time_ms > 0)
-    target += fmt::format(",{},{}", history.expiry_run_time_ms, history.expiring_revision);
+  const std::string target = fmt::format(
+      "{},{},{},{},{}", history.changed_by, history.highest_revision, history.expiry_run_time_ms,
+      history.expiring_revision, PercentEncode(history.publish_id));
   const Entry link = MakeSymlinkEntry(name, target);
   ZENITH_ASSIGN_OR_RETURN(
       root_,

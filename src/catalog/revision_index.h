@@ -48,6 +48,7 @@ struct TagHistory {
   // `expiring_revision`: an origin up to 0.4.0 moves a tag without updating its history.
   uint64_t expiry_run_time_ms = 0;
   uint64_t expiring_revision = 0;
+  std::string publish_id;  // Of `changed_by`. An origin up to 0.5.0 stores none.
 
   // Returns 0 if the tag, which names `revision`, does not expire.
   uint64_t GetExpiryRunTimeMs(uint64_t revision) const {
@@ -80,6 +81,8 @@ class RevisionIndex {
   StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
   // The history of a removed tag lasts until the revision that removed it expires.
   StatusOr<TagHistory> GetTagHistory(const std::string& name) const;
+  // Returns the publish id of the latest change of the tag `name`, or "" if that is unknown.
+  StatusOr<std::string> GetTagPublishId(const std::string& name) const;
   // Returns an object of RetainReplacedObjects, or kFailedPrecondition if it is not retained.
   StatusOr<ObjectRef> GetReplacedObject(const Hash& hash) const;
   // Returns the objects of each RetainReplacedObjects whose `last_revision` is `min_revision` or

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/outer_links.h"
 #include "catalog/revision_index.h"
 #include "catalog/tree_conflicts.h"
 #include "catalog/tree_editor.h"
@@ -141,6 +142,11 @@ class OperationApplier {
     }
     ZENITH_ASSIGN_OR_RETURN(EntryPtr source,
                             reader_.LookUpPath(source_root, operation.source_path));
+    if (source != nullptr && context_.detaches_links && operation.source_path != operation.path &&
+        context_.head.format_version >= kMetadataFormatVersion) {
+      ZENITH_ASSIGN_OR_RETURN(Entry copy, DetachOuterLinks(reader_, context_.writer, *source));
+      return std::make_shared<const Entry>(std::move(copy));
+    }
     if (source != nullptr) return source;
     return FailedPreconditionError("{} does not exist in revision {}",
                                    Quote(FormatTreePath(operation.source_path)),

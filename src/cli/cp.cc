@@ -32,7 +32,7 @@ StatusOr<int> RunCopy(CopyOptions& options) {
 }
 
 const CommandRegistration kRegistration(
-    "cp", "Copy a file or subtree inside the repository, in constant time", [](Command& command) {
+    "cp", "Copy a file or subtree inside the repository, without an upload", [](Command& command) {
       auto options = std::make_shared<CopyOptions>();
       AddCommitOptions(command, options->commit);
       command.AddOption("SOURCE", options->source, "Existing path").SetRequired();

@@ -15,6 +15,12 @@ void PrintProblems(const ImportResult& result) {
   for (const std::string& problem : result.problems) fmt::print(stderr, "warning: {}\n", problem);
 }
 
+bool MayPassLater(const Status& error, const ObjectClient& client) {
+  // The old repository may have collected an object of the revision that the pass began with.
+  return absl::IsUnavailable(error) || absl::IsDeadlineExceeded(error) || absl::IsAborted(error) ||
+         (absl::IsNotFound(error) && client.FetchVerifiedManifest().ok());
+}
+
 // Returns only if the first pass fails in a way that no retry can change.
 Status FollowRepository(const ImportOptions& options, const ObjectClient& client) {
   std::vector<std::string> known_problems;
@@ -22,8 +28,7 @@ Status FollowRepository(const ImportOptions& options, const ObjectClient& client
     const StatusOr<ImportResult> result = RunImportPass(options, client, is_first);
     if (!result.ok()) {
       const Status& status = result.status();
-      if (is_first && !absl::IsUnavailable(status) && !absl::IsDeadlineExceeded(status))
-        return status;
+      if (is_first && !MayPassLater(status, client)) return status;
       fmt::print(stderr, "warning: {}; trying again\n", status);
     } else if (result->problems != known_problems) {
       known_problems = result->problems;
@@ -43,8 +48,8 @@ StatusOr<int> RunImport(ImportOptions& options) {
   if (options.follows) return FollowRepository(options, *client);
   ZENITH_ASSIGN_OR_RETURN(const ImportResult result,
                           RunImportPass(options, *client, /*repeats_last_commit=*/true));
-  if (result.problems.empty()) return result.exit_code;
   PrintProblems(result);
+  if (result.problems.empty() || result.exit_code != 0) return result.exit_code;
   return FailedPreconditionError("{} tags were not imported; all else was", result.problems.size());
 }
 
@@ -78,6 +83,11 @@ void DefineImportCommand(Command& command) {
         return OkStatus();
       });
   key.SetRequired().is_repeatable = true;
+  command
+      .AddOption("--cvmfs-blacklist", options->client.blacklist_paths,
+                 fmt::format("Revoked certificates and revisions, besides those in {}",
+                             kSystemBlacklistPath))
+      .SetValueName("FILE");
   LossGuardOptions& guard = options->run.publish.review.guard;
   command.AddParsedOption("--path", "PATH", options->path,
                           std::bind_front(&LossGuardOptions::ParseTargetPath, &guard),

@@ -24,6 +24,8 @@ class ImportPass {
         ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
           ZENITH_ASSIGN_OR_RETURN(
               plan, PlanImport(cache_, manifest, store, base, options_.path, options_.has_tags));
+          manifest_version_ = std::max(ManifestVersion{manifest.revision, manifest.unix_seconds},
+                                       base.manifest_version);
           plan_revision_ = store.origin().base_manifest().revision;
           if (!plan.steps.empty() || !base.source || !repeats_last_commit) return OkStatus();
           fmt::print(stderr, "revision {} of {} is imported already{}\n", base.source->revision,
@@ -31,10 +33,12 @@ class ImportPass {
                      base.source->revision > manifest.revision
                          ? fmt::format(", and the server has only {}", manifest.revision)
                          : "");
-          return plan.tag_operations.empty() ? ConfirmImport(store.origin()) : OkStatus();
+          return plan.tag_operations.empty() && !plan.has_newer_tags ? ConfirmImport(store.origin())
+                                                                     : OkStatus();
         }));
-    for (const ImportStep& step : plan.steps) ZENITH_RETURN_IF_ERROR(ImportRevision(step));
-    ZENITH_RETURN_IF_ERROR(CommitTags(plan.tag_operations));
+    ZENITH_RETURN_IF_ERROR(ImportRevisions(plan));
+    if (!plan.tag_operations.empty() || (plan.steps.empty() && plan.has_newer_tags))
+      ZENITH_RETURN_IF_ERROR(CommitTags(plan.tag_operations));
     return ImportResult{exit_code_, std::move(plan.problems)};
   }
 
@@ -61,11 +65,50 @@ class ImportPass {
 
   const LossGuardOptions& GetGuard() const { return options_.run.publish.review.guard; }
 
+  // Skips a tagged revision that the server lacks, as a mirror of a collected repository may.
+  Status ImportRevisions(ImportPlan& plan) {
+    for (const ImportStep& step : plan.steps) {
+      const CatalogRef root{step.source.root_catalog};
+      ZENITH_ASSIGN_OR_RETURN(const auto catalog, &step == &plan.steps.back()
+                                                      ? Catalog::Open(cache_, root)
+                                                      : OpenOldCatalog(cache_, root));
+      if (catalog != nullptr) {
+        ZENITH_RETURN_IF_ERROR(CheckIsPublic(*catalog, step.source));
+        ZENITH_RETURN_IF_ERROR(ImportRevision(step));
+        continue;
+      }
+      for (const std::string& tag : step.tags)
+        plan.AddProblem(tag, step.source.revision, "the server lacks that revision");
+    }
+    return OkStatus();
+  }
+
+  Status CheckIsPublic(const Catalog& root_catalog, const SourceRevision& source) const {
+    constexpr GuardRule kRule = GuardRule::kRestrictedRepository;
+    if (GetGuard().Allows(kRule)) return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const std::string membership, root_catalog.LoadRequiredMembership());
+    if (membership.empty()) return OkStatus();
+    return FailedPreconditionError(
+        "revision {} of {} is restricted to {}, but everybody who reaches a replica could read the "
+        "import (rule {}); if that is intended, add {}",
+        source.revision, Quote(source.repository_name), Quote(membership), GetRuleName(kRule),
+        FormatAllowOption(kRule));
+  }
+
+  Status CheckIsNewest(const ImportBase& base) const {
+    if (base.manifest_version <= manifest_version_) return OkStatus();
+    return AbortedError("conflict: another import has applied a later manifest, of revision {}",
+                        base.manifest_version.revision);
+  }
+
   Status CheckBase(const ImportBase& base, const SourceRevision& source) const {
-    if (base.source && base.source->revision >= source.revision) {
+    if (base.source &&
+        (base.source->revision > source.revision ||
+         (base.source->revision == source.revision && !base.is_changed && !base.is_outdated))) {
       return AbortedError("conflict: another import has committed revision {}",
                           base.source->revision);
     }
+    ZENITH_RETURN_IF_ERROR(CheckIsNewest(base));
     if (!base.changed_path || GetGuard().Allows(GuardRule::kOverwrite)) return OkStatus();
     return FailedPreconditionError(
         "the import would overwrite {}, which another command has changed (rule {}); if that is "
@@ -107,8 +150,7 @@ class ImportPass {
 
   PublishRunOptions MakeRunOptions() const {
     PublishRunOptions run = options_.run;
-    run.commit.client.publish_id =
-        GetPublishIdPrefix(options_.path) + EncodeHex(GenerateRandomBytes(16));
+    run.commit.client.publish_id = GeneratePublishId(options_.path, manifest_version_);
     // The source is signed and complete, and public already.
     run.publish.review.guard.allowed_rules = GuardRuleSet::MakeAll();
     run.publish.filter.keeps_modes = true;
@@ -127,14 +169,28 @@ class ImportPass {
                          const std::function<std::unique_ptr<Source>(SourceContext)>& open) {
     PublishRunOptions run = MakeRunOptions();
     run.publish.start_packs.is_disabled = true;
+    run.publish.tags = {GetCheckpointTag(options_.path)};
+    run.publish.review.message = FormatCheckpointMessage(source.format_version);
+    bool has_checkpoints = false;
+    ZENITH_RETURN_IF_ERROR(ReadRepository([&](const DraftStore&, const ImportBase& base) {
+      has_checkpoints = base.checkpoints != nullptr;
+      return OkStatus();
+    }));
     const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
+      if (has_checkpoints && context.base.checkpoints == nullptr)
+        return AbortedError("conflict: another command has changed {}", kCheckpointDirectory);
       return open(std::move(context));
     };
+    // The first one replaces whatever has that name. A later one conflicts with any change in it,
+    // since the tag vouches for all of it.
+    PathChange change{.path = JoinTreePaths(options_.path, TreePath{kCheckpointDirectory}),
+                      .open_source = open_source};
+    if (has_checkpoints) {
+      change.type = PathChange::Type::kOverlay;
+      change.list_replaced_paths = [path = change.path](auto&) { return std::set{path}; };
+    }
     // A checkpoint needs no confirmation, because its loss costs only downloads.
-    const PathChange change{.type = PathChange::Type::kOverlay,
-                            .path = JoinTreePaths(options_.path, TreePath{kCheckpointDirectory}),
-                            .open_source = open_source};
     return RunPublish(run, change).status();
   }
 
@@ -168,8 +224,7 @@ class ImportPass {
     ZENITH_RETURN_IF_ERROR(
         ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
           ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
-          source.lacks_metadata =
-              store.origin().base_manifest().format_version < kMetadataFormatVersion;
+          source.format_version = store.origin().base_manifest().format_version;
           if (base.source) old_root = {base.source->root_catalog};
           if (!IsDirectory(base.checkpoints.get())) return OkStatus();
           return store.reader().ListDirectory(*base.checkpoints, 0, [&](const Entry& entry) {
@@ -186,6 +241,13 @@ class ImportPass {
     run.publish.tags = step.tags;
     run.publish.tags.push_back(GetImportTag(options_.path));
     run.publish.review.message = source.FormatMessage();
+    ZENITH_RETURN_IF_ERROR(ReadRepository([&](const DraftStore&, const ImportBase& base) {
+      if (base.has_checkpoint_tag) run.publish.removed_tags = {GetCheckpointTag(options_.path)};
+      // A directory that replaces another may keep the mtime that a commit has given that one.
+      if (base.has_path && (base.has_checkpoint_directory || base.is_changed || base.is_outdated))
+        run.further_changes = {{.type = PathChange::Type::kRemove, .path = options_.path}};
+      return OkStatus();
+    }));
     const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
       for (const std::string& tag : step.tags)
@@ -196,18 +258,28 @@ class ImportPass {
         RunPublish(run, PathChange{.path = options_.path, .open_source = open_source}));
   }
 
+  // Each commit also sets the import's tag again, whose history then records the manifest.
   Status CommitTags(std::span<const Operation> operations) {
-    while (!operations.empty()) {
-      const auto batch = operations.first(std::min(operations.size(), kMaxOperationCount));
+    const std::string import_tag = GetImportTag(options_.path);
+    do {
+      const auto batch = operations.first(std::min(operations.size(), kMaxOperationCount - 2));
       operations = operations.subspan(batch.size());
       CommitOptions commit = MakeRunOptions().commit;
       ZENITH_RETURN_IF_ERROR(RecordExitCode(RunAttempts(commit, [&]() -> StatusOr<int> {
         ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(commit));
         for (const Operation& next : batch)
           ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(*origin, next.tag, plan_revision_));
-        return CommitAndPrint(*origin, {batch.begin(), batch.end()}, commit.json);
+        ZENITH_ASSIGN_OR_RETURN(const auto base,
+                                ImportBase::Load(DraftStore(*origin), options_.path));
+        ZENITH_RETURN_IF_ERROR(CheckIsNewest(base));
+        std::vector<Operation> committed(batch.begin(), batch.end());
+        if (base.source) {
+          committed.push_back(Operation::MakeRemoveTag(import_tag));
+          committed.push_back(Operation::MakeSetTag(import_tag, base.imported_revision, true));
+        }
+        return CommitAndPrint(*origin, std::move(committed), commit.json);
       })));
-    }
+    } while (!operations.empty());
     return OkStatus();
   }
 
@@ -217,6 +289,7 @@ class ImportPass {
   absl::flat_hash_set<uint64_t> omitted_path_hashes_;
   // Each commit has a later start revision, since when alone the origin detects changes of tags.
   uint64_t plan_revision_ = 0;
+  ManifestVersion manifest_version_;
   int exit_code_ = 0;
 };
 

@@ -6,6 +6,7 @@
 
 #include "cvmfs/attribute_list.h"
 #include "format/path.h"
+#include "publish/access_acl.h"
 #include "publish/source.h"
 
 namespace zenith::cvmfs {
@@ -80,11 +81,15 @@ CatalogEntry ConvertRow(const Row& row) {
     result.defect = "an entry with attributes in an unknown encoding";
     return result;
   }
+  if (const auto acl = attributes->find(kAccessAclAttribute); acl != attributes->end())
+    entry.mode = RestrictModeToAcl(mode, ParseAclAttribute(acl->second)) & ALLPERMS;
   std::erase_if(*attributes, [&](const auto& attribute) {
     const bool is_dropped = !IsUserAttribute(attribute.first) || entry.is_symlink();
     result.has_other_attributes |= is_dropped && IsSignificantAttribute(attribute.first);
     return is_dropped;
   });
+  if (CountAttributeBytes(*attributes) > kMaxAttributeBytes)
+    result.defect = "an entry with over 64 KiB of attributes";
   entry.SetAttributes(*std::move(attributes));
   return result;
 }
@@ -99,13 +104,18 @@ StatusOr<std::shared_ptr<const Catalog>> Catalog::Open(ObjectCache& cache, const
   return catalog;
 }
 
+StatusOr<std::string> Catalog::LoadProperty(std::string_view key) const {
+  std::string value;
+  ZENITH_RETURN_IF_ERROR(database_.RunQuery(
+      fmt::format("SELECT value FROM properties WHERE key = '{}'", key), {}, [&](const Row& row) {
+        value = row.GetBytes(0);
+        return OkStatus();
+      }));
+  return value;
+}
+
 Status Catalog::LoadSchema() {
-  std::string schema;
-  ZENITH_RETURN_IF_ERROR(database_.RunQuery("SELECT value FROM properties WHERE key = 'schema'", {},
-                                            [&](const Row& row) {
-                                              schema = row.GetBytes(0);
-                                              return OkStatus();
-                                            }));
+  ZENITH_ASSIGN_OR_RETURN(const std::string schema, LoadProperty("schema"));
   if (!schema.starts_with(kSchema)) {
     return UnimplementedError(
         "a CernVM-FS catalog has schema {}, and only {} can be imported; run `cvmfs_server "

@@ -50,12 +50,16 @@ class Catalog {
   StatusOr<std::vector<CatalogEntry>> ListDirectory(const std::string& path) const;
   // Counts what this catalog holds itself.
   StatusOr<SubtreeCounts> CountEntries() const;
+  // The group whose members alone may use the repository, or "". Only a root catalog has one.
+  StatusOr<std::string> LoadRequiredMembership() const { return LoadProperty("voms_authz"); }
   // By path.
   const std::map<std::string, CatalogRef>& nested_catalogs() const { return nested_catalogs_; }
 
  private:
   explicit Catalog(Database database) : database_(std::move(database)) {}
 
+  // Returns "" for an absent one.
+  StatusOr<std::string> LoadProperty(std::string_view key) const;
   Status LoadSchema();
   // `key_columns` is "md5path" or "parent".
   StatusOr<std::vector<CatalogEntry>> SelectEntries(std::string_view key_columns,

@@ -45,7 +45,7 @@ class CatalogSource : public Source {
     }
     const size_t step = next_top_step_++;
     if (!has_checkpoint_top_) return step == 0 ? EnterRoot() : std::optional<SourceItem>();
-    if (step == 0) return SourceItem{.entry = MakeDirectoryEntry("")};
+    if (step == 0) return MakeCheckpointTop();
     if (step > tops_.size() + 1) return std::nullopt;
     if (step > tops_.size()) return SourceItem{.ends_directory = true};
     const NestedCatalog& top = tops_[step - 1];
@@ -77,7 +77,8 @@ class CatalogSource : public Source {
 
   StatusOr<std::optional<SourceItem>> EnterRoot() {
     const ImportBase& base = context_.base;
-    if (base.source && base.tree && base.source->root_catalog == tops_.front().ref.hash) {
+    if (base.source && base.tree && base.source->root_catalog == tops_.front().ref.hash &&
+        !base.is_outdated && !base.has_checkpoint_directory) {
       return MakePublishedItem(*base.tree);
     }
     const CatalogRef old_ref{base.source ? base.source->root_catalog : ContentHash()};
@@ -118,7 +119,7 @@ class CatalogSource : public Source {
   StatusOr<EntryPtr> FindImportedTree(const CatalogRef& ref, const Position& position) const {
     const CatalogRef* old_ref = position.old_entry ? position.old_entry->nested_catalog : nullptr;
     if (old_ref != nullptr && old_ref->hash == ref.hash && IsDirectory(position.base.get()) &&
-        !context_.base.needs_metadata) {
+        !context_.base.is_outdated) {
       return position.base;
     }
     return context_.reader.LookUpPath(context_.base.checkpoints, TreePath{ref.hash.ToString()});
@@ -207,7 +208,9 @@ std::unique_ptr<Source> OpenCheckpointSource(SourceContext context,
 
 StatusOr<CatalogPtr> OpenOldCatalog(ObjectCache& cache, const CatalogRef& ref) {
   StatusOr<CatalogPtr> catalog = Catalog::Open(cache, ref);
-  if (absl::IsNotFound(catalog.status())) return nullptr;
+  // S3 answers 403 for an absent object.
+  if (absl::IsNotFound(catalog.status()) || absl::IsPermissionDenied(catalog.status()))
+    return nullptr;
   return catalog;
 }
 

@@ -18,7 +18,7 @@ class FileSource : public Source {
   }
 
   StatusOr<std::optional<SourceItem>> ReadNextItem() override {
-    if (!std::exchange(has_begun_, true)) return SourceItem{.entry = MakeDirectoryEntry("")};
+    if (!std::exchange(has_begun_, true)) return MakeCheckpointTop();
     if (!open_path_) return std::nullopt;
     if (!HasNextChild()) {
       CloseDirectory();
@@ -27,10 +27,8 @@ class FileSource : public Source {
     const CheckpointFile& file = files_[next_index_];
     const std::string& name = file.path[open_path_->size()];
     if (open_path_->size() + 1 < file.path.size()) {
-      SourceItem item{.entry = MakeDirectoryEntry(name)};
-      if (open_path_->empty()) item.entry.mode = 0700;  // The files lack their own modes.
       open_path_->push_back(name);
-      return item;
+      return SourceItem{.entry = MakeDirectoryEntry(name)};
     }
     ++next_index_;
     const auto content = std::make_shared<RemoteContent>(cache_, file.source_path, file.parts);
@@ -67,6 +65,12 @@ class FileSource : public Source {
 };
 
 }  // namespace
+
+SourceItem MakeCheckpointTop() {
+  SourceItem item{.has_published_mode = true, .entry = MakeDirectoryEntry("")};
+  item.entry.mode = 0700;
+  return item;
+}
 
 std::string GetCheckpointName(const CatalogEntry& file) {
   std::string identity = file.entry.name;

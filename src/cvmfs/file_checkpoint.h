@@ -22,6 +22,9 @@ struct CheckpointFile {
   std::vector<FilePart> parts;
 };
 
+// Returns kCheckpointDirectory itself. It is private, because its entries lack their ancestors.
+SourceItem MakeCheckpointTop();
+
 // Returns the name of `file` in a checkpoint. It identifies the content, because the old repository
 // may change before an import resumes.
 std::string GetCheckpointName(const CatalogEntry& file);

@@ -1,4 +1,5 @@
-// What the Zenith repository holds of earlier imports. The importer keeps no state of its own.
+// What earlier imports have recorded in the Zenith repository. Tags keep all of it from expiring.
+// The importer keeps no state of its own.
 #pragma once
 
 #include <optional>
@@ -22,24 +23,46 @@ struct SourceRevision {
   std::string repository_name;
   uint64_t revision = 0;
   ContentHash root_catalog;
-  bool lacks_metadata = false;  // It was imported into format version 1.
+  uint64_t format_version = 0;  // Into which it was imported. Version 0.5.0 recorded none.
+};
+
+// Orders the manifests of a CernVM-FS repository. A change of tags keeps the revision.
+struct ManifestVersion {
+  friend auto operator<=>(const ManifestVersion&, const ManifestVersion&) = default;
+
+  uint64_t revision = 0;
+  uint64_t unix_seconds = 0;
 };
 
 // Returns the tag that names the latest import to `path`, and so keeps it from expiring.
 std::string GetImportTag(const TreePath& path);
-// Returns the start of the publish ids of all commits of the imports to `path`.
-std::string GetPublishIdPrefix(const TreePath& path);
+// Likewise for the latest checkpoint, until its import is complete.
+std::string GetCheckpointTag(const TreePath& path);
+// Returns the message of a checkpoint's revision.
+std::string FormatCheckpointMessage(uint64_t format_version);
+
+// Returns a new publish id for a commit of an import to `path` that has seen `version`.
+std::string GeneratePublishId(const TreePath& path, const ManifestVersion& version);
+bool IsImportPublishId(const TreePath& path, std::string_view publish_id);
 
 struct ImportBase {
   // Reads the base revision of `store`.
   static StatusOr<ImportBase> Load(const DraftStore& store, const TreePath& path);
 
   std::optional<SourceRevision> source;  // Of the latest import.
-  RevisionRecord record;                 // Likewise.
-  EntryPtr tree;                         // Has the content of `source`, or is null.
-  EntryPtr checkpoints;                  // kCheckpointDirectory, or null.
-  bool needs_metadata = false;  // The format now holds links and attributes, which `tree` lacks.
-  std::optional<TreePath> changed_path;  // One that another command has changed since.
+  uint64_t imported_revision = 0;        // The Zenith revision that it has made.
+  ManifestVersion manifest_version;      // The newest that an import has applied.
+  EntryPtr tree;                         // What that import has written, or null.
+  // `tree` may lack something that the format keeps, so only its content can be reused.
+  bool is_outdated = false;
+
+  bool has_path = false;
+  bool is_changed = false;  // The path differs from `tree`, if only in a directory's mtime.
+  std::optional<TreePath> changed_path;  // One whose change an import would undo.
+
+  bool has_checkpoint_tag = false;
+  bool has_checkpoint_directory = false;
+  EntryPtr checkpoints;  // That directory if it is as an import has written it, or else null.
 };
 
 }  // namespace zenith::cvmfs

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/file_system.h"
 #include "base/text.h"
 #include "cvmfs/inflater.h"
 
@@ -80,6 +81,15 @@ StatusOr<RepositoryManifest> ObjectClient::FetchVerifiedManifest() const {
   ZENITH_ASSIGN_OR_RETURN(const std::string certificate,
                           FetchObject({manifest->certificate, "X"}, kMaxSignedFileBytes));
   ZENITH_RETURN_IF_ERROR(VerifyManifest(*manifest, *whitelist, certificate));
+  const auto apply_blacklist = [&](const std::string& path) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const std::string text,
+                            ReadFile(GetRealFileSystem(), path, kMaxSignedFileBytes));
+    return AddContext(ApplyBlacklist(text, certificate, *manifest), path);
+  };
+  if (const Status status = apply_blacklist(kSystemBlacklistPath); !absl::IsNotFound(status))
+    ZENITH_RETURN_IF_ERROR(status);
+  for (const std::string& path : options_.blacklist_paths)
+    ZENITH_RETURN_IF_ERROR(apply_blacklist(path));
   return manifest;
 }
 

@@ -11,10 +11,14 @@
 
 namespace zenith::cvmfs {
 
+inline constexpr char kSystemBlacklistPath[] = "/etc/cvmfs/blacklist";
+
 struct ClientOptions {
   std::string url;
   std::string proxy_url;                 // Empty for none.
   std::vector<std::string> master_keys;  // Of LoadMasterKey.
+  // Read for each manifest, like kSystemBlacklistPath, but these must exist.
+  std::vector<std::string> blacklist_paths;
   Duration retry_timeout = std::chrono::seconds(30);
 };
 

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <map>
+#include <sstream>
 
 #include "base/file_system.h"
 #include "base/text.h"
@@ -66,11 +67,27 @@ bool HasCertificateSignature(const Signature& signature, const X509& certificate
                           ToBytes(signature.signed_text), signature.signed_text.size()) == 1;
 }
 
-bool IsListed(const Whitelist& whitelist, const X509& certificate) {
+Handle<X509> ParseCertificate(std::string_view text) {
+  return {PEM_read_bio_X509(OpenMemory(text).get(), nullptr, nullptr, nullptr), X509_free};
+}
+
+// Skips the lines that start with no fingerprint.
+std::vector<ContentHash> ParseFingerprints(std::span<const std::string_view> lines) {
+  std::vector<ContentHash> fingerprints;
+  for (const std::string_view line : lines) {
+    std::string text(line.substr(0, line.find_first_of(" \t\r#")));
+    std::erase(text, ':');
+    const StatusOr<ContentHash> fingerprint = ContentHash::Parse(absl::AsciiStrToLower(text));
+    if (fingerprint.ok()) fingerprints.push_back(*fingerprint);
+  }
+  return fingerprints;
+}
+
+bool IsListed(std::span<const ContentHash> fingerprints, const X509& certificate) {
   std::string encoded(std::max(i2d_X509(&certificate, nullptr), 0), '\0');
   auto* output = reinterpret_cast<unsigned char*>(encoded.data());
   if (encoded.empty() || i2d_X509(&certificate, &output) <= 0) return false;
-  return std::ranges::any_of(whitelist.fingerprints, [&](const ContentHash& fingerprint) {
+  return std::ranges::any_of(fingerprints, [&](const ContentHash& fingerprint) {
     const StatusOr<ContentHash> hash = ComputeContentHash(fingerprint.algorithm, encoded);
     return hash.ok() && *hash == fingerprint;
   });
@@ -89,6 +106,7 @@ StatusOr<RepositoryManifest> ParseManifest(std::string_view bytes) {
   if (!revision || fields['N'].empty()) return DataLossError("it has no revision or no name");
   manifest.name = fields['N'];
   manifest.revision = *revision;
+  manifest.unix_seconds = ParseUint64(fields['T']).value_or(0);
   ZENITH_ASSIGN_OR_RETURN(manifest.root_catalog, ContentHash::Parse(fields['C']));
   ZENITH_ASSIGN_OR_RETURN(manifest.certificate, ContentHash::Parse(fields['X']));
   if (fields.contains('H')) {
@@ -107,12 +125,7 @@ StatusOr<Whitelist> ParseWhitelist(std::string_view bytes) {
   }
   whitelist.expiry_unix_seconds = absl::ToUnixSeconds(expiry);
   whitelist.name = lines[2].substr(1);
-  for (const std::string_view line : std::span(lines).subspan(3)) {
-    std::string text(line.substr(0, line.find_first_of(" \t#")));
-    std::erase(text, ':');
-    const StatusOr<ContentHash> fingerprint = ContentHash::Parse(absl::AsciiStrToLower(text));
-    if (fingerprint.ok()) whitelist.fingerprints.push_back(*fingerprint);
-  }
+  whitelist.fingerprints = ParseFingerprints(std::span(lines).subspan(3));
   return whitelist;
 }
 
@@ -141,13 +154,29 @@ Status VerifyManifest(const RepositoryManifest& manifest, const Whitelist& white
     return UnauthenticatedError("the manifest is of {}, but the whitelist of {}",
                                 Quote(manifest.name), Quote(whitelist.name));
   }
-  const Handle<X509> parsed(
-      PEM_read_bio_X509(OpenMemory(certificate).get(), nullptr, nullptr, nullptr), X509_free);
-  if (parsed == nullptr || !IsListed(whitelist, *parsed)) {
+  const Handle<X509> parsed = ParseCertificate(certificate);
+  if (parsed == nullptr || !IsListed(whitelist.fingerprints, *parsed)) {
     return UnauthenticatedError("the whitelist does not list the manifest's certificate");
   }
   if (HasCertificateSignature(manifest.signature, *parsed)) return OkStatus();
   return UnauthenticatedError("the manifest's signature does not match its certificate");
+}
+
+Status ApplyBlacklist(std::string_view blacklist, std::string_view certificate,
+                      RepositoryManifest& manifest) {
+  const std::vector<std::string_view> lines = SplitText(blacklist, '\n');
+  const Handle<X509> parsed = ParseCertificate(certificate);
+  if (parsed == nullptr || IsListed(ParseFingerprints(lines), *parsed))
+    return UnauthenticatedError("the manifest's certificate is revoked");
+  for (const std::string_view line : lines) {
+    std::istringstream words{std::string(line)};
+    std::string name;
+    if (uint64_t revision = 0; words >> name >> revision && name == '<' + manifest.name)
+      manifest.min_allowed_revision = std::max(manifest.min_allowed_revision, revision);
+  }
+  if (manifest.revision >= manifest.min_allowed_revision) return OkStatus();
+  return UnauthenticatedError("the server has revision {}, and those below {} are revoked",
+                              manifest.revision, manifest.min_allowed_revision);
 }
 
 }  // namespace zenith::cvmfs

@@ -21,6 +21,9 @@ struct Signature {
 struct RepositoryManifest {
   std::string name;
   uint64_t revision = 0;
+  uint64_t unix_seconds = 0;  // Of its signing, or 0 if it has no such line.
+  // From the blacklists: clients refuse every lower revision.
+  uint64_t min_allowed_revision = 0;
   ContentHash root_catalog;
   ContentHash certificate;
   std::optional<ContentHash> history;
@@ -48,5 +51,10 @@ Status VerifyWhitelist(const Whitelist& whitelist, std::span<const std::string> 
 // Fails unless `whitelist` is of that repository and lists `certificate`, which has signed it.
 Status VerifyManifest(const RepositoryManifest& manifest, const Whitelist& whitelist,
                       std::string_view certificate);
+
+// Fails if `blacklist`, in the format of /etc/cvmfs/blacklist, has `certificate` or the revision of
+// `manifest`. Raises manifest.min_allowed_revision.
+Status ApplyBlacklist(std::string_view blacklist, std::string_view certificate,
+                      RepositoryManifest& manifest);
 
 }  // namespace zenith::cvmfs

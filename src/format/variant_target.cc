@@ -32,12 +32,15 @@ std::string ExpandVariantTarget(std::string_view target,
     std::string_view replacement = rest.substr(start, end + 1 - start);
     const std::string_view body = rest.substr(0, end).substr(start + kReferenceStart.size());
     const std::string name(body.substr(0, body.find(kDefaultSeparator)));
-    if (const auto found = variables.find(name);
-        found != variables.end() && !found->second.empty()) {
+    if (const auto found = variables.find(name); found != variables.end()) {
       replacement = found->second;
     } else if (name.size() < body.size() && IsVariableName(name)) {
       replacement = body.substr(name.size() + kDefaultSeparator.size());
     }
+    // An empty value would lead $(ARCH)/bin to the host's /bin.
+    if (expanded.empty() && start == 0 && replacement.empty() &&
+        rest.substr(end).starts_with(")/") && variables.contains(name))
+      return std::string(target);
     expanded.append(rest.substr(0, start)).append(replacement);
     rest.remove_prefix(end + 1);
   }

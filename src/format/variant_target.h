@@ -13,7 +13,8 @@ bool IsVariableName(std::string_view name);
 inline bool HasVariable(std::string_view text) { return text.find("$(") != std::string_view::npos; }
 
 // A reference to an unset variable without a default stays, so that the link dangles instead of
-// leading elsewhere. So does the whole target if the result would be empty or too long.
+// leading elsewhere. So does the whole target if the result would be empty or too long, or if
+// an empty value would make it absolute.
 std::string ExpandVariantTarget(std::string_view target,
                                 const std::map<std::string, std::string>& variables = {});
 

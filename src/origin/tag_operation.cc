@@ -105,6 +105,7 @@ Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint6
       history.expiry_run_time_ms = expiry_ms;
       history.expiring_revision = change.new_revision.value_or(0);
     }
+    history.publish_id = request.publish_id;
     ZENITH_RETURN_IF_ERROR(index.SetTagHistory(writer, tag, history));
   }
   ZENITH_RETURN_IF_ERROR(index.RecordTagLoss(writer, tag, request.revision));

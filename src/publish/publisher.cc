@@ -371,6 +371,8 @@ StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions&
   ZENITH_ASSIGN_OR_RETURN(
       std::vector<Operation> operations,
       ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges(review.guard));
+  for (const std::string& tag : options.removed_tags)
+    operations.push_back(Operation::MakeRemoveTag(tag));
   for (const std::string& tag : options.tags) {
     operations.push_back(Operation::MakeSetTag(tag, std::nullopt, options.move_tags));
     operations.back().tag_lifetime_ms = options.tag_lifetime_ms;

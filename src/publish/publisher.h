@@ -57,10 +57,11 @@ struct PublishOptions {
 
   std::vector<PathChange> changes;  // Applied in order.
   std::vector<std::string> tags;    // Name the new revision.
-  uint64_t tag_lifetime_ms = 0;     // See Operation.
-  bool move_tags = false;           // Whether a tag may exist already.
-  bool dry_run = false;             // Must match the OriginClient.
-  bool may_be_repeated = false;     // Whether an earlier command may have applied the publish id.
+  std::vector<std::string> removed_tags;
+  uint64_t tag_lifetime_ms = 0;  // See Operation.
+  bool move_tags = false;        // Whether a tag may exist already.
+  bool dry_run = false;          // Must match the OriginClient.
+  bool may_be_repeated = false;  // Whether an earlier command may have applied the publish id.
   bool are_deltas_disabled = false;
   bool compacts_shared_packs = false;  // Whether a repack ignores the files at other paths.
   int thread_count = 1;

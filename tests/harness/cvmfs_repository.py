@@ -35,7 +35,8 @@ def get_path_key(path):
 
 def encode_attributes(path):
     pairs = [(name.encode(), os.getxattr(path, name))
-             for name in os.listxattr(path, follow_symlinks=False) if name.startswith("user.")]
+             for name in os.listxattr(path, follow_symlinks=False)
+             if name.startswith(("user.", "system.posix_acl_"))]
     version = 1 + any(len(value) > 255 for _, value in pairs)
     return bytes([version, len(pairs)]) + b"".join(
         bytes([len(name)]) + len(value).to_bytes(version, "little") + name + value
@@ -61,8 +62,10 @@ class CvmfsRepository:
     def __init__(self, key_path, name="sw.example.org"):
         self.name, self.key_path = name, key_path
         self.algorithm, self.compresses, self.chunk_bytes = "sha1", True, CHUNK_BYTES
-        self.flags_by_path = {}
+        self.flags_by_path, self.properties = {}, {}
+        self.unix_seconds = None  # Of the next manifest.
         self.files, self.requested_paths = {}, []
+        self.absent_status = 404
         self.revision, self.root_hash = 0, None
         self.tags = {}  # By name, the root catalog's hash, the revision and the branch.
         self._master_key, self.key = (rsa.generate_private_key(65537, 1024) for _ in range(2))
@@ -89,7 +92,7 @@ class CvmfsRepository:
                 path = self.path.split("/", 3)[3]
                 repository.requested_paths.append(path)
                 body = repository.files.get(path)
-                code = 404 if body is None else 200
+                code = repository.absent_status if body is None else 200
                 if body and (match := re.match(r"bytes=(\d+)-(\d+)", self.headers["Range"] or "")):
                     start, size = int(match[1]), len(body)
                     body = body[start:int(match[2]) + 1]
@@ -149,7 +152,7 @@ class CvmfsRepository:
         self._write_signed_file(
             ".cvmfspublished",
             [f"C{self.root_hash}", f"S{self.revision}", f"N{self.name}", f"X{certificate}",
-             f"H{history}"],
+             f"H{history}", *([f"T{self.unix_seconds}"] if self.unix_seconds else [])],
             lambda text: self.key.sign(text, padding.PKCS1v15(), hashes.SHA1()))
 
     def publish(self, directory, *tags):
@@ -162,6 +165,7 @@ class CvmfsRepository:
     def _write_catalog(self, top, path):
         with contextlib.closing(sqlite3.connect(":memory:")) as database:
             database.executescript(SCHEMA)
+            database.executemany("INSERT INTO properties VALUES (?, ?)", self.properties.items())
             self._add_entry(database, top, path, {}, is_top=True)
             database.commit()
             return self._store_object(database.serialize(), "C")

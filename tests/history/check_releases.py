@@ -108,9 +108,15 @@ def _has_tag_command(graph: RevisionGraph, index: StoredIndex, name: str) -> boo
 
 def _check_tags(graph: RevisionGraph, index: StoredIndex, parent: StoredIndex,
                 counts: Counts) -> Iterator[Violation]:
-    """Checks that a tag changes only by a command that sets it, or after its lifetime."""
+    """Checks that a tag changes only by a command that sets it, or after its lifetime.
+
+    An import removes the tag of its checkpoints.
+    """
     for name, _ in parent.tags.items() - index.tags.items():
         if name in index.tags and _has_tag_command(graph, index, name):
+            continue
+        if (name.endswith("-checkpoint") and name not in index.tags
+                and {f"put /{IMPORT_PATH}", f"remove-tag {name}"} <= set(index.operations)):
             continue
         counts["expired_tags"] += 1
         start = min((update.start for update in graph.updates if update.operation == "release"

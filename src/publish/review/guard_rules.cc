@@ -35,6 +35,7 @@ constexpr auto kRules = std::to_array<NamedRule>({
     {kUnknownAcl, "unknown-acl"},
     {kPurgedContent, "purged-content"},
     {kUnsupportedEntry, "unsupported-entry"},
+    {kRestrictedRepository, "restricted-repository"},
     {kDiscardWork, "discard-work"},
     {kRepeatWork, "repeat-work"},
     {kRebaseOverwrite, "rebase-overwrite"},

@@ -27,6 +27,7 @@ enum class GuardRule : uint8_t {
   kUnknownAcl,
   kPurgedContent,
   kUnsupportedEntry,
+  kRestrictedRepository,
   kDiscardWork,
   kRepeatWork,
   kRebaseOverwrite,

@@ -261,7 +261,8 @@ class ChangeReviewer {
             .head = head,
             .base_revision = base_.revision,
             .base_root = base_.root,
-            .edit_time = {.seconds = GetUnixSeconds()}};
+            .edit_time = {.seconds = GetUnixSeconds()},
+            .detaches_links = false};
   }
 
   StatusOr<TreeChange> PreviewChange(const Manifest& head, std::span<const Operation> operations,

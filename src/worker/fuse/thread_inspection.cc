@@ -66,6 +66,14 @@ bool MayHaveAnonymousCallers(bool allows_other_users) {
   return !IsInInitialPidNamespace() || IsAnonymousRequest({.uid = user_id, .pid = 1});
 }
 
+bool MayHideThreads() {
+  return access("/proc/1/status", R_OK) != 0 && !IsVisible("/proc/1/status");
+}
+
+bool IsHiddenThread(ThreadId thread_id) {
+  return MayHideThreads() && !IsVisible(fmt::format("/proc/{}/status", thread_id));
+}
+
 void WarnAboutAnonymousCallers() {
   if (IsInInitialPidNamespace()) return;
   LogWarning(

@@ -22,6 +22,11 @@ bool IsAnonymousRequest(const fuse_in_header& header);
 // Returns true if IsAnonymousRequest can hold for a request to this mount.
 bool MayHaveAnonymousCallers(bool allows_other_users);
 
+// True if /proc has hidepid, which a remount can set at any time. It then also hides the threads of
+// this user that are not dumpable. Both cost a path lookup.
+bool MayHideThreads();
+bool IsHiddenThread(ThreadId thread_id);
+
 // Logs a warning if this process is not in the initial PID namespace.
 void WarnAboutAnonymousCallers();
 

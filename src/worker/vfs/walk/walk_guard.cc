@@ -109,8 +109,9 @@ fuse_entry_out WalkGuard::AddLookup(const Node& parent, const Entry& entry, cons
       context_.table().AddLookup(parent, entry.name, kind, key, entry.is_file(),
                                  ComputeLayoutDigest(entry), entry.is_hard_link());
   if (!entry.is_directory()) {
-    result.may_cache_entry &= changes.inode_sequence == 0 &&
-                              (may_cache_links_ || !entry.is_symlink() || !parent.is_live());
+    result.may_cache_entry &=
+        changes.inode_sequence == 0 &&
+        (!entry.is_symlink() || !parent.is_live() || (may_cache_links_ && !MayHideThreads()));
   } else if (changes.attribute_sequence != 0 || tracker_.IsRestartDirectory(result.id)) {
     result.may_cache_attributes = false;
     result.may_cache_entry &= changes.addition_sequence == 0;
@@ -167,8 +168,9 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
     }
     return true;
   }
-  if (entry != nullptr && entry->is_symlink() && parent.is_live() && !may_cache_links_ &&
-      IsAnonymousRequest(request.header())) {
+  if (entry != nullptr && entry->is_symlink() && parent.is_live() &&
+      ((!may_cache_links_ && IsAnonymousRequest(request.header())) ||
+       IsHiddenThread(request.header().pid))) {
     return absl::UnauthenticatedError(
         "a symlink of the live tree is refused to a process that the mount cannot see in /proc; "
         "run the mount in the host's PID namespace, or the program under `zenith run`");

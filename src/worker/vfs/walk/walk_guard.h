@@ -18,7 +18,8 @@ inline constexpr Duration kWalkRetryDelay = std::chrono::milliseconds(1);
 // A walk that may have begun before a switch gets ESTALE when it reaches anything that the switch
 // changed, and the kernel then resolves the whole path again. While such a walk may exist, the
 // changed entries stay out of the kernel's caches, so that it cannot pass them without a request.
-// A caller whose walks cannot be tracked (IsAnonymousRequest) may look up no symlink. Thread-safe.
+// A caller whose walks cannot be tracked (IsAnonymousRequest, IsHiddenThread) may look up no
+// symlink. Thread-safe.
 class WalkGuard {
  public:
   WalkGuard(MountContext* context, bool allows_other_users, bool may_have_anonymous_callers,
