@@ -100,6 +100,8 @@ def test_path_with_a_mount_point_of_other_machines_is_refused(cluster, tmp_path,
                       ["publish", f"--symlink={path}=v1"], ["cp", "app/v1", path]):
         assert 'write "/app/v2", or' in get_refusal(cluster, *arguments), arguments
     cluster.run_publisher_command("cp", "/app/v1", "/backup/app/v1")
+    cluster.run_publisher_command("rm", "backup")
+    cluster.run_publisher_command("rollback", "2", "--path=/backup/app")
     cluster.publish(source, path[1:])
     cluster.publish(source, f"{mount_point}/app/v3")
 

@@ -171,7 +171,7 @@ StatusOr<int> CommitAndPrint(OriginClient& client, std::vector<Operation> operat
 StatusOr<int> ReviewCommitAndPrint(OriginClient& client, std::vector<Operation> operations,
                                    const CommitOptions& options, const ReviewOptions& review) {
   const bool is_dry_run = options.client.dry_run;
-  ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(client, review.guard.absolute_paths));
+  ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(client, review.guard.absolute_paths, operations));
   DraftStore draft(client);
   ChangeSummary summary;
   ZENITH_ASSIGN_OR_RETURN(

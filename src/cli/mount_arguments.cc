@@ -1,5 +1,6 @@
 #include "cli/mount_arguments.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/text.h"
@@ -92,11 +93,17 @@ Status CheckNewTopDirectories(OriginClient& origin, const std::vector<TreePath>&
 
 }  // namespace
 
-Status CheckRepositoryPaths(OriginClient& origin, const std::vector<TreePath>& absolute_paths) {
+Status CheckRepositoryPaths(OriginClient& origin, const std::vector<TreePath>& absolute_paths,
+                            std::span<const Operation> operations) {
   for (const TreePath& path : absolute_paths) {
     ZENITH_RETURN_IF_ERROR(CheckRepositoryPath(origin, path));
   }
-  return CheckNewTopDirectories(origin, absolute_paths);
+  // A copy fails unless its source exists, if only in an earlier revision.
+  const bool has_absolute_source = std::ranges::any_of(operations, [&](const Operation& operation) {
+    return operation.type == Operation::Type::kCopy &&
+           std::ranges::count(absolute_paths, operation.source_path) > 0;
+  });
+  return has_absolute_source ? OkStatus() : CheckNewTopDirectories(origin, absolute_paths);
 }
 
 Status CheckSourceHasRawSymlinks(const std::string& source) {

@@ -143,7 +143,8 @@ class RelayProcess:
             stack.callback(self._free_lock_indexes.put, lock_index)
             for table in self._tables:
                 ports = [link.server_port for link in links if link.table is table]
-                table.start_fault(kind, node, ports, generator, list(old_manifests), lock_index)
+                table.start_fault(kind, node, ports, random.Random(generator.random()),
+                                  list(old_manifests), lock_index)
                 stack.callback(table.end_fault, node)
             yield
 
