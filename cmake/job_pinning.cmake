@@ -26,4 +26,5 @@ install(TARGETS zenith-launcher DESTINATION libexec/zenith PERMISSIONS SETUID
         OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 install(TARGETS zenith-slurm DESTINATION lib/zenith)
 install(PROGRAMS packaging/schedulers/configure-schedulers packaging/schedulers/htcondor-starter
-        packaging/schedulers/htcondor-job-wrapper DESTINATION libexec/zenith)
+        packaging/schedulers/htcondor-job-wrapper packaging/schedulers/htcondor-input-check
+        DESTINATION libexec/zenith)

@@ -4,7 +4,8 @@ import json
 
 import pytest
 
-from harness import run_zenith, wait_until
+from harness import find_free_port, run_zenith, wait_until
+from harness.fault_relay import FaultRelay
 
 
 @pytest.fixture
@@ -68,6 +69,22 @@ def test_last_table_serves_after_a_malformed_one_and_in_an_outage(cluster, proxi
         server.stop()
     assert list_proxies(mount.restart()) == proxies[:1]
     assert (mount.path / "app/file").read_text() == "content"
+
+
+def test_lagging_replica_does_not_replace_the_table_of_a_newer_revision(cluster, proxies):
+    proxy_url = f"http://127.0.0.1:{find_free_port()}"  # No proxy, so none has a newer manifest.
+    with FaultRelay(cluster.origin.port) as relay:
+        replica = cluster.start_replica(upstreams=[relay])
+        replica.wait_for_revision(1)
+        relay.is_cut = True
+        table = json.dumps({"sites": [{"proxy": proxy_url}]})
+        cluster.publish({"proxies.json": table}, ".zenith-sites", wait=False)
+        mount = cluster.start_mount("--proxy=auto", sources=[cluster.origin, replica], proxies=[])
+        mount.wait_for_revision(2)
+        wait_until(lambda: list_proxies(mount.restart()) == [proxy_url], "the first table")
+        cluster.origin.stop()
+        assert replica.get_revision() == 1
+        assert list_proxies(mount.restart()) == [proxy_url]
 
 
 def test_an_empty_table_is_malformed_and_a_removed_one_selects_no_proxy(cluster, proxies):

@@ -76,6 +76,25 @@ def test_path_may_have_a_mount_of_the_host_and_hold_the_working_directory(node):
     assert node.run(f"cd /mnt/sw/app; {job} cat file /mnt/sw/app/file; cat file") == "one one two"
 
 
+@pytest.mark.parametrize("caller", ["", f"zenith run /mnt/sw -- {USER}"], ids=["root", "pinned"])
+def test_job_has_its_revision_in_the_bind_mounts_of_the_covered_mount(node, caller):
+    node.cluster.publish({"file": "two\n"}, "/app")
+    node.mount_repository()
+    node.run("mkdir /mnt/{app,alias}; mount -B /mnt/sw/app /mnt/app; mount -B /mnt/sw /mnt/alias")
+    read = "cat file /mnt/sw/app/file /mnt/app/file /mnt/alias/app/file"
+    job = make_exec(node, "--revision 1", "/mnt/sw", caller)
+    assert node.run(f"cd /mnt/app; {job} {read}") == "one one one one"
+    assert node.run(f"cd /mnt/app; {job} zenith run /mnt/sw -- {read}") == "two two two two"
+    assert node.run(f"cd /mnt/app; {read}") == "two two two two"
+
+
+def test_job_does_not_start_if_it_cannot_replace_a_bind_mount_of_the_covered_mount(node):
+    node.mount_repository()
+    node.run("mkdir /mnt/app; mount --bind /mnt/sw/app /mnt/app")
+    output = node.run(f"{make_exec(node, path='/mnt/sw')} true", expected_exit_code=1)
+    assert "replace /mnt/app, a bind mount of /mnt/sw" in output
+
+
 def test_pilot_keeps_its_revision_and_its_payloads_get_the_newest(node):
     with start_pilot(node) as pilot:
         node.cluster.publish({"file": "two\n"}, "/app")

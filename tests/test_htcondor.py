@@ -144,11 +144,12 @@ def test_nodes_of_a_parallel_job_agree_and_are_warned_of_an_unmounted_entry(node
     assert "/etc/fstab is not mounted" in node.run("cat 1.err")
 
 
-def test_nodes_of_a_parallel_job_agree_if_the_settings_have_subsystem_prefixes(node):
+@pytest.mark.parametrize("prefix", ["STARTER", "SLOT_TYPE_1"])
+def test_nodes_of_a_parallel_job_agree_if_the_settings_have_prefixes(node, prefix):
     node.write_script("job", "cat /mnt/sw/app/file")
     node.write_script("prefixed", 'echo prefixed; exec "$@"')
     settings = PARALLEL_CONFIGURATION.replace("\nDedicated", "\nSTARTD.Dedicated")
-    settings += "STARTER.USER_JOB_WRAPPER = /mnt/shared/prefixed\n"
+    settings += f"{prefix}.USER_JOB_WRAPPER = /mnt/shared/prefixed\n"
     run_parallel_job(node, "machine_count=2\nqueue", settings)
     assert node.run("cat 0.out") == node.run("cat 1.out") in ("prefixed one", "prefixed two")
 
@@ -157,12 +158,94 @@ def test_nodes_of_a_parallel_job_agree_if_the_settings_have_subsystem_prefixes(n
     'should_transfer_files=yes\ntransfer_output_files=""\n'
     "transfer_input_files=file:///mnt/sw/app/file\narguments=file",
     "input=/mnt/sw/app/file\narguments=-",
-], ids=["file_url", "standard_input"])
+    'should_transfer_files=yes\ntransfer_output_files=""\n'
+    "input=file:///mnt/sw/app/file\narguments=-",
+], ids=["file_url", "standard_input", "standard_input_url"])
 def test_node_with_input_of_another_revision_does_not_start(node, commands):
     node.write_script("job", "cat $1 /mnt/sw/app/file")
     run_parallel_job(node, f"{commands}\nmachine_count=2\nqueue")
     assert node.run("cat 0.out 1.out") in ("wrapped one one", "wrapped two two")
     assert "input from another revision" in node.run("cat 1.err")
+
+
+def publish_release(node, version):
+    source = node.cluster.directory / version
+    (source / "data").mkdir(parents=True)
+    (source / "data/file").write_text(f"{version}\n")
+    (source / "constant").write_text("constant\n")
+    (source / "run").write_text(f"#!/bin/sh\necho {version}\n")
+    (source / "run").chmod(0o755)
+    node.wait_for_revision(node.cluster.publish(source, "release")["revision"])
+
+
+def run_transfer_jobs(node, jobs, starter_revision, submit_options=""):
+    """Runs a job for each item of `jobs`, which maps names to submit commands. The access point
+    has revision 3."""
+    publish_release(node, "old")
+    publish_release(node, "new")
+    node.write_script("job", "cat $1")
+    node.write_script("starter", f"""
+        exec zenith run /mnt/sw --revision {starter_revision} -- /usr/sbin/condor_starter "$@"
+    """)
+    node.run("sed -i 1s/sh/bash/ starter; ln -s /mnt/sw/release link; echo own >file")
+    start_htcondor(node, f"NUM_CPUS = {len(jobs)}\nSTARTER = /mnt/shared/starter\n")
+    for name, commands in jobs.items():
+        (node.shared_directory / "job.submit").write_text(
+            'executable=/mnt/shared/job\nshould_transfer_files=yes\ntransfer_output_files=""\n'
+            f"request_memory=1\nlog=/mnt/shared/job.log\noutput=/mnt/shared/{name}.out\n"
+            f"error=/mnt/shared/{name}.err\n{commands}\nqueue\n"
+        )
+        node.run(f"$AS_USER condor_submit {submit_options} job.submit")
+    if submit_options:
+        wait_until(lambda: node.run("condor_q -allusers -autoformat JobStatus") == "4")
+        node.run("$AS_USER condor_transfer_data -all")
+    else:
+        node.run("condor_wait job.log")
+    return {name: node.run(f"cat {name}.out {name}.err") for name in jobs}
+
+
+TRANSFERS_OF_CHANGED_FILES = {
+    "executable": "executable=/mnt/sw/release/run",
+    "input": "input=/mnt/sw/release/data/file",
+    "stream": "input=/mnt/sw/release/data/file\nstream_input=true",
+    "symlink": "transfer_input_files=job, link/data/file\narguments=file",
+    "directory": "transfer_input_files=/mnt/sw/release/data\narguments=data/file",
+    "content": "transfer_input_files=/mnt/sw/release/data/\narguments=file",
+    "relative": "initialdir=/mnt/sw\npreserve_relative_paths=true\n"
+                "transfer_input_files=release/data/file\narguments=release/data/file",
+}
+
+
+def test_job_starts_with_transferred_files_of_its_revision(node):
+    outputs = run_transfer_jobs(node, TRANSFERS_OF_CHANGED_FILES, starter_revision=3)
+    assert outputs == dict.fromkeys(TRANSFERS_OF_CHANGED_FILES, "wrapped new")
+
+
+def test_job_does_not_start_with_transferred_files_of_another_revision(node):
+    outputs = run_transfer_jobs(node, TRANSFERS_OF_CHANGED_FILES, starter_revision=2)
+    for name, output in outputs.items():
+        assert output.startswith("zenith: cannot pin the job: HTCondor has transferred"), name
+
+
+def test_job_does_not_start_with_spooled_files_of_another_revision(node):
+    jobs = {"spooled": TRANSFERS_OF_CHANGED_FILES["executable"]}
+    outputs = run_transfer_jobs(node, jobs, starter_revision=2, submit_options="-spool")
+    assert "has transferred /mnt/sw/release/run from another revision" in outputs["spooled"]
+
+
+def test_job_on_another_revision_starts_unless_a_transferred_file_differs(node):
+    assert run_transfer_jobs(node, {
+        "unchanged": "input=/mnt/sw/release/constant",
+        "own": "transfer_input_files=file\narguments=file",
+        "in_place": "executable=/mnt/sw/release/run\ntransfer_executable=false",
+        "shared": "should_transfer_files=if_needed\ntransfer_input_files=/mnt/sw/release/data/\n"
+                  "executable=/mnt/sw/release/run",
+        "stream": "executable=/bin/readlink\narguments=/proc/self/fd/0\n"
+                  "input=/mnt/sw/release/constant\nstream_input=true",
+    }, starter_revision=2) == {
+        "unchanged": "wrapped constant", "own": "wrapped own", "in_place": "wrapped old",
+        "shared": "wrapped old", "stream": "wrapped /mnt/sw/release/constant",
+    }
 
 
 def test_parallel_job_with_a_post_command_is_refused_at_submission(node):

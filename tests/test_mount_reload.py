@@ -71,6 +71,16 @@ def test_reload_with_a_wrong_value_in_the_file_changes_nothing(
     assert_mount_follows(cluster, mount)
 
 
+@pytest.mark.parametrize("name", ["noexec", "nosymfollow"])
+def test_reload_applies_a_mount_flag_of_the_file(mount, config_path, options, name):
+    for text in (f"{name} = true\n", ""):
+        write_config(config_path, **options)
+        config_path.write_text(config_path.read_text() + text)
+        run_zenith("reload", mount.path)
+        flags = subprocess.check_output(["findmnt", "-no", "VFS-OPTIONS", mount.path], text=True)
+        assert (name in flags) == bool(text) and "nosuid" in flags
+
+
 def test_reload_whose_daemon_cannot_start_returns_to_the_previous_file(
         cluster, mount, config_path, options):
     write_config(config_path, **options, **{"allow-redirect": "no host"})

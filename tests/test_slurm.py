@@ -392,6 +392,36 @@ def test_step_enters_its_working_directory_in_the_revision_of_its_job(nodes):
     assert login.run("cat errors").count("lacks the working directory") == 2
 
 
+def test_queued_job_runs_the_batch_script_of_its_own_revision(nodes):
+    _, first, _ = nodes
+
+    def publish_scripts(version, **scripts):
+        files = {"file": f"{version}\n", "job": f"#!/bin/sh\necho {version} $({READ})\n"} | scripts
+        first.wait_for_revision(first.cluster.publish(files, "/app")["revision"])
+
+    constant_script = f"#!/bin/sh\n{READ}\n"
+    publish_scripts("old", constant=constant_script, removed="#!/bin/sh\necho ran\n")
+    first.write_script("own", "echo own")
+    commands = {
+        "path": "--export NONE /mnt/sw/app/job", "search": "job", "input": "</mnt/sw/app/job",
+        "constant": "/mnt/sw/app/constant", "own": "own /mnt/sw/app/job",
+        "removed": "/mnt/sw/app/removed",
+    }
+    for name, command in commands.items():
+        first.run(f"""PATH=$PATH:/mnt/sw/app $AS_USER sbatch --hold -w first \\
+            --output {name}.out --error {name}.err {command}""")
+    publish_scripts("new", constant=constant_script)
+    first.run("scontrol release $(squeue --noheader --format %i | paste -sd ,)")
+    wait_until(lambda: first.run("squeue --noheader") == "")
+    assert {name: first.run(f"cat {name}.out") for name in commands} == {
+        "path": "new new", "search": "new new", "input": "new new", "constant": "new",
+        "own": "own", "removed": "",
+    }
+    assert "/mnt/sw/app/job differs in the job's revision" in first.run("cat path.err")
+    assert "lacks the batch script /mnt/sw/app/removed" in first.run("cat removed.err")
+    assert first.run("cat constant.err own.err") == ""
+
+
 def test_task_does_not_start_with_input_of_another_revision(nodes):
     login, first, _ = nodes
     job = "$AS_USER sbatch --wait -w first --input /mnt/sw/app/file --output job.out --wrap cat"

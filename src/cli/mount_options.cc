@@ -130,6 +130,7 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
   for (size_t index = 0; index < kMountFlags.size(); ++index) {
     if (flag_states_[index]) launch.kernel.flags |= kMountFlags[index].value;
   }
+  launch.inputs.mount_flags = launch.kernel.flags;
   options_.server.switch_automatically = switch_mode_ == "auto";
   options_.server.allows_other_users = launch.kernel.allow_other_users || geteuid() == 0;
   return std::move(options_);

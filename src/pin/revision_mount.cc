@@ -299,6 +299,50 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
       });
 }
 
+// If the mount at `mount_point` covers another Zenith mount, turns that one's bind mounts into
+// placeholders on its own file system, which MountRevision then pins.
+std::optional<std::string> AdoptCoveredBindMounts(const std::string& mount_point,
+                                                  uint64_t revision) {
+  std::optional<MountTable> table = ReadMountTable();
+  if (!table) return DescribeErrno("read /proc/self/mountinfo");
+  const MountInfo* top = FindTopMount(*table, mount_point);
+  if (top == nullptr) return mount_point + " must be a mount point";
+  const MountInfo* covered = &FindBottomMount(*table, *top);
+  do {
+    const MountInfo* parent = FindMountById(*table, covered->parent_id);
+    if (parent == nullptr || parent == covered || parent->mount_point != mount_point)
+      return std::nullopt;
+    covered = parent;
+  } while (!covered->is_zenith());
+  if (GetLivePath(*table, *covered) != "/") return std::nullopt;
+
+  const dev_t device_number = covered->device_number;
+  const FileDescriptor root = OpenPath(AT_FDCWD, mount_point);
+  const auto is_bind_mount = [&](const MountTable& mounts, const MountInfo& mount) {
+    return mount.device_number == device_number && GetLivePath(mounts, mount);
+  };
+  const MountChange adopt = [&](const MountTable& mounts,
+                                const MountInfo& mount) -> std::optional<std::string> {
+    FileDescriptor target = OpenMount(mounts, mount);
+    const std::string live_path = GetLivePath(mounts, mount).value_or("/");
+    if (live_path != "/" && !IsDirectory(target)) return std::nullopt;
+    // As in CoverMount, a switch of the covered mount could detach a mere cover.
+    if (mount.root == live_path && HasSubdirectoryLayer(mounts, mount) &&
+        !(target = DetachMounts(mounts, mount)).is_valid()) {
+      return DescribeErrno("replace " + mount.mount_point + ", a bind mount of " + mount_point) +
+             "; unmount it, select another path, or start this command with `zenith run`";
+    }
+    const std::string source_path =
+        live_path == "/" ? "." : std::string(kRevisionsPath) + "/" + FormatRevision(revision);
+    if (MountEmptyDirectory(target, GetReplacedMountMarker(live_path)) &&
+        AttachMount(CloneMount(OpenPath(root.get(), source_path)), target)) {
+      return std::nullopt;
+    }
+    return DescribeErrno("replace the bind mount " + mount.mount_point);
+  };
+  return ChangeMounts(*table, is_bind_mount, adopt);
+}
+
 std::optional<std::string> MountAndVerifyRevisions(Pins pins, const PinOptions& options,
                                                    const std::string& working_directory) {
   if (!options.shares_mounts && !IsolateAllMounts())
@@ -314,8 +358,10 @@ std::optional<std::string> MountAndVerifyRevisions(Pins pins, const PinOptions& 
     }
   }
   for (const auto& [mount_point, revision] : pins) {
-    if (std::optional<std::string> error = MountRevision(mount_point, revision, working_directory))
-      return error;
+    std::optional<std::string> error;
+    if (options.adopts_covered_mounts) error = AdoptCoveredBindMounts(mount_point, revision);
+    if (!error) error = MountRevision(mount_point, revision, working_directory);
+    if (error) return error;
   }
   if (!(table = ReadMountTable())) return DescribeErrno("read /proc/self/mountinfo");
   return VerifyPins(*table, revisions);

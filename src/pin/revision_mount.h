@@ -15,6 +15,8 @@ struct PinOptions {
   // mount point of `pins`.
   bool shares_mounts = false;
   bool waives_caller_check = false;  // See TryWaiveCallerChecks.
+  // If a mount of `pins` covers another Zenith mount, it also replaces that one's bind mounts.
+  bool adopts_covered_mounts = false;
 };
 
 // Makes each mount point of `pins` show its revision, and likewise every other mount of that live

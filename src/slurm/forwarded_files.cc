@@ -1,6 +1,7 @@
 #include "slurm/forwarded_files.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 
 #include "pin/mount_calls.h"
 #include "pin/pin_verification.h"
+#include "slurm/spank_api.h"
 #include "slurm/subprocess.h"
 
 namespace zenith {
@@ -27,13 +29,14 @@ std::optional<MountInfo> FindZenithMount(const std::string& path) {
 }
 
 // Searches PATH and then `directory`, as srun does. Returns "" if `name` is no program.
-std::string FindProgram(const std::string& name, const std::filesystem::path& directory) {
+std::string FindProgram(const std::string& name, const std::filesystem::path& directory,
+                        int access_mode = X_OK) {
   const std::string search_path = name.starts_with('.') ? "" : GetOwnVariable("PATH");
   std::istringstream prefixes(search_path + ":.");
   for (std::string prefix; std::getline(prefixes, prefix, ':');) {
     std::string path = directory / prefix / name;
     std::error_code error;
-    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path, error))
+    if (access(path.c_str(), access_mode) == 0 && std::filesystem::is_regular_file(path, error))
       return path;
   }
   return "";
@@ -174,6 +177,22 @@ std::vector<std::string> ListForwardedFiles(bool has_parsed_options) {
   return paths;
 }
 
+// Returns the Zenith mount that holds `path`, which need not exist.
+std::optional<MountInfo> FindEnclosingZenithMount(const std::string& path) {
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  std::error_code error;
+  const MountInfo* mount =
+      FindEnclosingMount(table, std::filesystem::weakly_canonical(path, error).string());
+  return mount != nullptr && mount->is_zenith() ? std::optional(*mount) : std::nullopt;
+}
+
+bool IsScript(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return false;
+  std::ifstream file(path);
+  return file.get() == '#' && file.get() == '!';
+}
+
 }  // namespace
 
 bool MayForwardMountedFiles() {
@@ -206,14 +225,57 @@ std::optional<std::string> VerifyForwardedFiles(const std::string& description) 
   uint64_t revision = 0;
   for (std::string path, checksum; fields >> path >> revision >> checksum;) {
     path = UnescapeMountField(path);
-    const MountTable table = ReadMountTable().value_or(MountTable());
-    std::error_code error;
-    const MountInfo* mount =
-        FindEnclosingMount(table, std::filesystem::weakly_canonical(path, error).string());
-    if (mount == nullptr || !mount->is_zenith() || GetMountedRevision(*mount) == revision) continue;
+    const std::optional<MountInfo> mount = FindEnclosingZenithMount(path);
+    if (!mount || GetMountedRevision(*mount) == revision) continue;
     if (ComputeChecksum(path) != checksum)
       return "srun reads " + path +
              " in another revision than the job's; start srun with `zenith run --revision`";
+  }
+  return std::nullopt;
+}
+
+std::string DescribeBatchScripts() {
+  // Only sbatch knows which argument is the script, so UpdateBatchScript tells it by its checksum.
+  std::error_code error;
+  std::vector<std::string> paths;
+  const std::vector<std::string> arguments = ReadOwnArguments();
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    const std::string& argument = arguments[index];
+    if (argument.starts_with('-')) continue;
+    paths.push_back(access(argument.c_str(), R_OK) == 0 ? argument
+                                                        : FindProgram(argument, ".", R_OK));
+  }
+  paths.push_back(std::filesystem::read_symlink("/proc/self/fd/0", error));
+  std::ostringstream description;
+  for (const std::string& path : paths) {
+    if (!FindZenithMount(path) || !IsScript(path)) continue;
+    description << EscapeMountField(std::filesystem::absolute(path, error).string()) << ' '
+                << ComputeChecksum(path) << ' ';
+  }
+  return description.str();
+}
+
+std::optional<std::string> UpdateBatchScript(const std::string& description,
+                                             const std::string& copy_path) {
+  if (description.empty()) return std::nullopt;
+  const std::string copy_checksum = ComputeChecksum(copy_path);
+  std::istringstream fields(description);
+  for (std::string path, checksum; fields >> path >> checksum;) {
+    if (checksum != copy_checksum) continue;
+    path = UnescapeMountField(path);
+    if (!FindEnclosingZenithMount(path) || ComputeChecksum(path) == checksum) break;
+    if (!IsScript(path)) return "the job's revision lacks the batch script " + path;
+    std::string output;
+    if (chmod(copy_path.c_str(), S_IRWXU) != 0 ||
+        !RunCommand({"/bin/sh", "-c", R"(cat <"$0" >"$1")", path.c_str(), copy_path.c_str()},
+                    {"PATH=/usr/bin:/bin"}, output)) {
+      return "cannot take the batch script " + path + " from the job's revision: " + output;
+    }
+    slurm_error(
+        "zenith: warning: %s differs in the job's revision; the job runs that version, with the "
+        "#SBATCH options of the submitted one",
+        path.c_str());
+    break;
   }
   return std::nullopt;
 }

@@ -43,6 +43,7 @@ struct Step {
   bool has_job_pins = true;  // False if srun has other revisions than the job.
   TaskStartCheck start_check;
   std::string forwarded_files;
+  std::string batch_scripts;
   std::optional<std::string> error;
   std::vector<std::string> warnings;
   std::vector<FileDescriptor> mount_roots;  // Keep the host's automounts from expiring.
@@ -220,7 +221,9 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   if (const Pins readable = GetReadablePins(pins); !readable.empty())
     step.watcher.Start({zenith_path, "pins", "--watch", FormatPins(readable).c_str()});
   if (!IsBatchStep(spank)) step.forwarded_files = GetJobVariable(spank, kForwardedFilesVariable);
+  if (IsBatchStep(spank)) step.batch_scripts = GetJobVariable(spank, kBatchScriptsVariable);
   spank_unsetenv(spank, kForwardedFilesVariable);
+  spank_unsetenv(spank, kBatchScriptsVariable);
   spank_unsetenv(spank, kCallerPinsVariable);
   spank_unsetenv(spank, kLastNodeVariable);
   spank_unsetenv(spank, kSilentNodeVariable);
@@ -236,6 +239,14 @@ std::optional<std::string> PinTask() {
   if (step.error || !step.pins) return step.error;
   step.start_check.RecordWorkingDirectory();
   return EnterJobNamespace(step.job_id, *step.pins, step.has_job_pins);
+}
+
+// Runs in a pinned task, as the job's user. Returns an error message, or nullopt.
+std::optional<std::string> PinBatchScript(spank_t spank) {
+  int argument_count = 0;
+  char** arguments = nullptr;
+  spank_get_item(spank, kSpankItemArguments, &argument_count, &arguments);
+  return argument_count > 0 ? UpdateBatchScript(step.batch_scripts, arguments[0]) : std::nullopt;
 }
 
 void InitializeStep(spank_t spank, const char* zenith_path) {
@@ -302,6 +313,7 @@ int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** argument
     zenith::InitializeStep(spank, zenith::GetZenithPath(argument_count, arguments));
   } else if (std::strcmp(program_invocation_short_name, "sbatch") == 0) {
     zenith::WarnAboutSubmitterPins(spank);
+    setenv(zenith::kBatchScriptsVariable, zenith::DescribeBatchScripts().c_str(), 1);
   } else {
     zenith::PrepareTaskEnvironment(spank);
   }
@@ -312,7 +324,8 @@ int slurm_spank_task_init_privileged(spank_t, int, char**) {
   return zenith::ExitTaskOnError(zenith::PinTask());
 }
 
-int slurm_spank_task_init(spank_t, int, char**) {
+int slurm_spank_task_init(spank_t spank, int, char**) {
+  zenith::ExitTaskOnError(zenith::PinBatchScript(spank));
   zenith::ExitTaskOnError(zenith::VerifyForwardedFiles(zenith::step.forwarded_files));
   return zenith::ExitTaskOnError(zenith::step.start_check.Verify());
 }

@@ -14,6 +14,7 @@ inline constexpr int kSpankFailure = -1;
 inline constexpr int kSpankContextSrun = 1;       // S_CTX_LOCAL
 inline constexpr int kSpankItemJobId = 2;         // S_JOB_ID
 inline constexpr int kSpankItemStepId = 3;        // S_JOB_STEPID
+inline constexpr int kSpankItemArguments = 9;     // S_JOB_ARGV
 inline constexpr int kSpankItemArrayJobId = 30;   // S_JOB_ARRAY_ID
 inline constexpr int kSpankItemArrayTaskId = 31;  // S_JOB_ARRAY_TASK_ID
 inline constexpr unsigned kSlurmNoValue = 0xfffffffe;

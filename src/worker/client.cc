@@ -243,11 +243,11 @@ class ClientImpl final : public Client {
 
 StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   if (options.cache_directory.empty()) return InvalidArgumentError("cache_directory is empty");
-  const std::string old_table =
-      LoadProxyTable(options.fetch, options.cache_directory, options.trusted_root);
-  std::string table = old_table;
+  StoredProxyTable table = LoadProxyTable(options);
+  const std::string old_text = table.text;
   ZENITH_RETURN_IF_ERROR(ResolveProxies(options.fetch, options.trusted_root, &table));
-  if (table != old_table) SaveProxyTable(table, options.cache_directory, options.trusted_root);
+  if (table.text != old_text)
+    SaveProxyTable(table.text, options.cache_directory, options.trusted_root);
   auto errors = std::make_unique<ErrorLog>();
   auto read_health = std::make_unique<ReadHealth>();
   FetcherOptions fetcher_options = options.fetch;

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from test_automount_pinning import assert_entry_survives_restart
+from test_htcondor import node, start_htcondor  # noqa: F401
 from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
 
 REASON = "listed in docs/known-issues.md"
@@ -37,3 +38,10 @@ def test_step_that_srun_refuses_releases_its_resources(nodes):  # noqa: F811
     first.run("mount --bind /bin/false /usr/bin/zenith")
     login.write_script("job", "srun true 2>errors; squeue --steps --noheader --format %j")
     assert "true" not in login.run("$AS_USER salloc --quiet -N2 ./job")
+
+
+def test_htcondor_job_is_pinned_with_a_later_startd_starter(node):  # noqa: F811
+    node.write_script("job", "ls /mnt/sw/.zenith")
+    start_htcondor(node, "STARTD.STARTER = /usr/sbin/condor_starter\n")
+    node.run("$AS_USER condor_submit executable=job output=job.out log=job.log /dev/null -queue 1")
+    assert node.run("condor_wait job.log >/dev/null; cat job.out") == "wrapped revision"

@@ -46,6 +46,7 @@ std::optional<Handover> ReadHandover() {
     handover.inputs.named_store_directory = get_path(kFieldCount + 6);
     handover.inputs.store_directory = get_path(kFieldCount + 7);
   }
+  if (fields.size() > kFieldCount + 8) handover.inputs.mount_flags = get_number(kFieldCount + 8);
   return handover;
 }
 
@@ -85,8 +86,8 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover,
   const MountInputs& inputs = handover.inputs;
   variable += fmt::format(" {:d} {} {} {}", handover.keeps_inputs, inputs.trusted_root,
                           PercentEncode(inputs.cache_directory), inputs.source_digest);
-  variable += fmt::format(" {} {}", PercentEncode(inputs.named_store_directory),
-                          PercentEncode(inputs.store_directory));
+  variable += fmt::format(" {} {} {}", PercentEncode(inputs.named_store_directory),
+                          PercentEncode(inputs.store_directory), inputs.mount_flags);
   std::string config_variable = fmt::format("{}={}", kConfigVariableName, inputs.config_text);
   std::vector<char*> environment = {variable.data(), config_variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);

@@ -22,6 +22,7 @@ struct MountInputs {
   // after version 0.5.0 and older.
   std::string named_store_directory;
   std::string store_directory;
+  unsigned long mount_flags = 0;  // Of kMountFlags. 0 after version 0.5.0 and older.
 };
 
 // What the executed program needs besides its command line. It travels in the environment.

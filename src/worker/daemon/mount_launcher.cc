@@ -81,9 +81,13 @@ Status ResumeMount(const LaunchOptions& options, Handover handover, const Daemon
                           SharedStateFile::Open(FileDescriptor(handover.state_descriptor)));
   if (!std::exchange(handover.keeps_inputs, false) && options.check_reload)
     ZENITH_RETURN_IF_ERROR(options.check_reload(handover, state_file.state()));
-  if (handover.is_trial) return OkStatus();
-  handover.previous_inputs = std::exchange(handover.inputs, options.inputs);
   if (handover.device_number == 0) handover.device_number = state_file.state().device_number;
+  Status flags_status =
+      UpdateMountFlags(handover.mount_point, handover.device_number, handover.inputs.mount_flags,
+                       options.kernel.flags, handover.is_trial);
+  if (handover.is_trial) return flags_status;
+  if (!flags_status.ok()) LogWarning("{}", flags_status);
+  handover.previous_inputs = std::exchange(handover.inputs, options.inputs);
   // Releases before 0.3.0 neither requested a timeout nor recorded it.
   if (uint64_t& seconds = state_file.state().journal.request_timeout_seconds; seconds == 0)
     seconds = ReadRequestTimeoutSeconds(/*is_max_requested=*/false);

@@ -120,7 +120,7 @@ Status CheckSources(const ClientOptions& options, const MountInputs& current,
   if (uses_published_replicas) published.Load();
   ZENITH_ASSIGN_OR_RETURN(const auto store, FindStoreDirectory(options.fetch));
   FetcherOptions fetch = options.fetch;
-  std::string table = LoadProxyTable(fetch, options.cache_directory, options.trusted_root);
+  StoredProxyTable table = LoadProxyTable(options);
   // This process has no broker to open a store for it.
   if (!store) ZENITH_RETURN_IF_ERROR(DropPrivileges({.identity = identity}));
   ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, options.trusted_root, &table));

@@ -191,6 +191,22 @@ Status ChangeMountFlags(const std::string& mount_point, unsigned long flags, boo
   return new_flags == old_flags ? OkStatus() : SetMountFlags(mount_point, new_flags);
 }
 
+Status UpdateMountFlags(const std::string& mount_point, dev_t device_number,
+                        unsigned long old_flags, unsigned long new_flags, bool is_trial) {
+  const unsigned long changed_flags = old_flags ^ new_flags;
+  if (changed_flags == 0) return OkStatus();
+  const MountTable table = ReadMountTable().value_or(MountTable());
+  const MountInfo* mount = FindTopMount(table, mount_point);
+  if (mount == nullptr || mount->device_number != device_number) return OkStatus();
+  unsigned long current_flags = 0;
+  for (const auto& [name, flag] : kMountFlags) {
+    if (mount->mount_options.find(name) != std::string::npos) current_flags |= flag;
+  }
+  const unsigned long flags = (current_flags & ~changed_flags) | (new_flags & changed_flags);
+  if (flags == current_flags) return OkStatus();
+  return SetMountFlags(mount_point, is_trial ? current_flags : flags);
+}
+
 StatusOr<dev_t> GetDeviceNumber(const std::string& path) {
   struct statx attributes = {};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &attributes) != 0) {

@@ -54,6 +54,12 @@ Status ReattachFileSystem(const FileDescriptor& device, const std::string& mount
 // answering requests.
 Status ChangeMountFlags(const std::string& mount_point, unsigned long flags, bool is_set);
 
+// Applies the difference from `old_flags` to `new_flags`, which are of kMountFlags, if device
+// `device_number` is mounted at the canonical `mount_point`. With `is_trial`, only checks that the
+// caller may do so. Sends no request.
+Status UpdateMountFlags(const std::string& mount_point, dev_t device_number,
+                        unsigned long old_flags, unsigned long new_flags, bool is_trial);
+
 // Returns the st_dev of `path` without a request to its file system.
 StatusOr<dev_t> GetDeviceNumber(const std::string& path);
 

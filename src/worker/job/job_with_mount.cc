@@ -78,7 +78,7 @@ StatusOr<int> ExecuteJob(const Job& job, const std::string& mount_point) {
       const uint64_t revision,
       SelectRevision(mount_point, {.number = job.revision, .owns_mount = true}));
   if (unshare(CLONE_NEWNS) != 0) return ErrnoError(errno, "create a mount namespace");
-  if (const std::optional<std::string> error = MountRevisions({{mount_point, revision}}))
+  if (const auto error = MountRevisions({{mount_point, revision}}, {.adopts_covered_mounts = true}))
     return FailedPreconditionError("{}", *error);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the process has one thread.
   setenv("ZENITH_REVISION", std::to_string(revision).c_str(), 1);

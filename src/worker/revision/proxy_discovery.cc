@@ -13,6 +13,8 @@
 #include "http/url.h"
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/proxy_table.h"
+#include "worker/revision/record_directory.h"
+#include "worker/revision/trust_store.h"
 
 namespace zenith {
 namespace {
@@ -57,12 +59,13 @@ std::optional<std::string> FindEnvironmentProxy(const FetcherOptions& options) {
 }
 
 // Returns "" if, and only if, the newest revision has no table.
-StatusOr<std::string> FetchTable(FetcherOptions options, const PublicKey& trusted_root) {
+StatusOr<std::string> FetchTable(FetcherOptions options, const PublicKey& trusted_root,
+                                 const VerifiedManifest* previous) {
   options.timeout = std::min(options.timeout, kTableTimeout);
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, Fetcher::Create(options));
-  ZENITH_ASSIGN_OR_RETURN(
-      const VerifiedManifest latest,
-      FetchLatestManifest(*fetcher, trusted_root, {.timeout = options.timeout}));
+  ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest latest,
+                          FetchLatestManifest(*fetcher, trusted_root,
+                                              {.previous = previous, .timeout = options.timeout}));
   const TreeReader reader([&](const ObjectRef& object) { return fetcher->GetObject(object); });
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(latest.manifest.root));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr file,
@@ -98,7 +101,7 @@ std::string GetTablePath(const std::string& cache_directory, const PublicKey& tr
 }  // namespace
 
 Status ResolveProxies(FetcherOptions& options, const PublicKey& trusted_root,
-                      std::string* stored_table) {
+                      StoredProxyTable* stored_table) {
   if (!HasAutomaticProxy(options)) return OkStatus();
   if (options.proxy_urls != std::vector<std::string>{"auto"} || !options.backup_proxy_urls.empty())
     return InvalidArgumentError("--proxy auto excludes other proxies and --backup-proxy");
@@ -113,9 +116,12 @@ Status ResolveProxies(FetcherOptions& options, const PublicKey& trusted_root,
     return OkStatus();
   }
   const HostIdentity host = ReadHostIdentity();
-  if (stored_table != nullptr)
-    UseProxies(options, SelectSiteProxies(*stored_table, host).value_or(SiteProxies()));
-  const StatusOr<std::string> table = FetchTable(options, trusted_root);
+  const VerifiedManifest* previous = nullptr;
+  if (stored_table != nullptr) {
+    UseProxies(options, SelectSiteProxies(stored_table->text, host).value_or(SiteProxies()));
+    if (stored_table->record) previous = &*stored_table->record;
+  }
+  const StatusOr<std::string> table = FetchTable(options, trusted_root, previous);
   StatusOr<SiteProxies> proxies = SiteProxies();
   if (!table.ok()) proxies = table.status();
   if (table.ok() && !table->empty()) proxies = SelectSiteProxies(*table, host);
@@ -127,16 +133,24 @@ Status ResolveProxies(FetcherOptions& options, const PublicKey& trusted_root,
   }
   LogDebug("using the {} proxies of the site {}", proxies->urls.size(), Quote(proxies->site_name));
   UseProxies(options, *proxies);
-  if (stored_table != nullptr) *stored_table = *table;
+  if (stored_table != nullptr) stored_table->text = *table;
   return OkStatus();
 }
 
-std::string LoadProxyTable(const FetcherOptions& options, const std::string& cache_directory,
-                           const PublicKey& trusted_root) {
-  if (!HasAutomaticProxy(options)) return "";
-  return ReadFile(*MakeCacheFileSystem(cache_directory),
-                  GetTablePath(cache_directory, trusted_root), kMaxTableBytes)
-      .value_or("");
+StoredProxyTable LoadProxyTable(const ClientOptions& options) {
+  if (!HasAutomaticProxy(options.fetch)) return {};
+  const auto file_system = MakeCacheFileSystem(options.cache_directory);
+  const std::string path = GetTablePath(options.cache_directory, options.trusted_root);
+  StoredProxyTable table = {ReadFile(*file_system, path, kMaxTableBytes).value_or("")};
+  if (table.text.empty()) return table;
+  const RecordDirectories own = SelectRecordDirectories(*file_system, options);
+  std::vector<std::string> directories = ListOtherRecordDirectories(*file_system, options, own);
+  directories.insert(directories.end(), {own.mount, own.repository});
+  for (const std::string& directory : directories) {
+    auto record = TrustStore(*file_system, directory + "/trust", options.trusted_root).Load();
+    if (record.ok() && IsNewerRecord(*record, table.record)) table.record = *std::move(record);
+  }
+  return table;
 }
 
 void SaveProxyTable(const std::string& table, const std::string& cache_directory,
