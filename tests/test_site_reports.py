@@ -317,3 +317,11 @@ def test_bad_input_is_refused(cluster):
     assert "has not reported" in run_sites(cluster, "--site=typo", expected_exit_code=1).stderr
     assert "is no directory" in run_zenith("usage", cluster.origin.url, "absent", "--trust",
                                            cluster.trust_key, expected_exit_code=1).stderr
+
+
+def test_workers_report_to_the_proxy_that_takes_reports(cluster):
+    cluster.start_origin()
+    proxies = [start_site(cluster, "site"), *(cluster.start_proxy() for _ in range(2))]
+    for _ in range(4):
+        cluster.start_mount("--no-prefetch", proxies=proxies)
+    wait_for_site(cluster, "site", lambda site: site["workers"] == 4)

@@ -9,7 +9,9 @@
 #include "cli/repository_options.h"
 #include "fetch/export_fetcher.h"
 #include "fetch/latest_manifest.h"
+#include "pin/mount_info.h"
 #include "worker/job/cache_capacity.h"
+#include "worker/job/cache_presence.h"
 #include "worker/job/cache_warmer.h"
 #include "worker/job/control_client.h"
 #include "worker/job/mounted_path.h"
@@ -17,6 +19,10 @@
 
 namespace zenith {
 namespace {
+
+// The writes of an attempt may evict parts that were cached before it. Each repetition moves at
+// least those in the older half of a cache to its front.
+constexpr int kMaxAttemptCount = 5;
 
 struct PrefetchOptions {
   std::string target;
@@ -97,6 +103,21 @@ Status WarmCatalogs(const std::string& path) {
   return error ? ErrnoError(error.value(), "list " + Quote(path)) : OkStatus();
 }
 
+// The live tree may switch to another revision during the reads. A pinned mount has no such
+// directory.
+std::string FindFixedTree(const MountedPath& located) {
+  const std::string directory =
+      fmt::format("{}{}/{}", located.mount_point, kRevisionsRoot, located.revision);
+  std::error_code error;
+  return std::filesystem::is_directory(directory, error) ? directory : located.tree_directory;
+}
+
+// False if the requests of `fetcher` go to a backup proxy or directly to the replicas.
+bool UsesPrimaryProxy(Fetcher& fetcher) {
+  const int proxy = fetcher.sources().RankProxies(Hash()).front();
+  return proxy != kDirect && !fetcher.sources().IsBackupProxy(proxy);
+}
+
 Status WarmMount(CacheWarmer& warmer, const WarmingTarget& target, const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(nlohmann::json before, FetchMountStatus(mount_point));
   ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, mount_point));
@@ -125,31 +146,49 @@ Status Prefetch(const PrefetchOptions& options) {
   }
   FetcherOptions fetch_options = located.options.fetch;
   fetch_options.needs_whole_packs = true;  // CacheWarmer requests one block of each pack.
+  const std::string warmed_mount = options.only_proxies ? "" : located.mount_point;
+  if (warmed_mount.empty()) {
+    fetch_options.allow_direct = false;
+    fetch_options.backup_proxy_urls.clear();
+  }
   ZENITH_ASSIGN_OR_RETURN(const auto fetcher, CreateReaderFetcher(fetch_options));
   ZENITH_ASSIGN_OR_RETURN(const ObjectRef root, FindRoot(*fetcher, located));
   const WarmingTarget target{root, located.path, options.only_profiles};
-  CacheWarmer warmer(*fetcher);
-  const WarmingResult& result = warmer.result();
-  const std::string warmed_mount = options.only_proxies ? "" : located.mount_point;
+  const std::string tree_directory = warmed_mount.empty() ? "" : FindFixedTree(located);
+  auto warmer = std::make_unique<CacheWarmer>(*fetcher);
   ZENITH_ASSIGN_OR_RETURN(const auto before, FetchCacheUsages(fetcher->sources(), warmed_mount));
-  ZENITH_RETURN_IF_ERROR(CheckTargetFits(*fetcher, warmer.reader(), target, before));
-  if (has_proxies) {
-    ZENITH_RETURN_IF_ERROR(warmer.WarmProxies(target));
-    if (!options.json) {
-      fmt::print("proxies: {} in {} packs\n", FormatByteSize(result.pack_bytes), result.pack_count);
-    }
+  ZENITH_RETURN_IF_ERROR(CheckTargetFits(*fetcher, warmer->reader(), target, before));
+  for (int attempt = 1;; ++attempt) {
+    if (has_proxies) ZENITH_RETURN_IF_ERROR(warmer->WarmProxies(target));
+    if (!warmed_mount.empty()) ZENITH_RETURN_IF_ERROR(WarmMount(*warmer, target, tree_directory));
+    ZENITH_ASSIGN_OR_RETURN(const auto after, FetchCacheUsages(fetcher->sources(), warmed_mount));
+    CacheUsages caches = after;  // A proxy that has failed meanwhile must still answer.
+    caches.insert(before.begin(), before.end());
+    ZENITH_ASSIGN_OR_RETURN(const auto presence,
+                            CachePresence::Create(*fetcher, caches, tree_directory));
+    ZENITH_RETURN_IF_ERROR(
+        CheckDataWasRetained(before, after, std::bind_front(&CachePresence::CanCheck, &presence)));
+    const Status status = presence.CheckTarget(*warmer, target);
+    if (status.ok()) break;
+    if (!absl::IsAborted(status)) return status;
+    if (attempt == kMaxAttemptCount) return ResourceExhaustedError("{}", status);
+    ZENITH_RETURN_IF_ERROR(presence.RenewTarget(*warmer, target));
+    warmer = std::make_unique<CacheWarmer>(*fetcher);  // It fetches the catalogs again.
   }
-  if (!warmed_mount.empty()) {
-    ZENITH_RETURN_IF_ERROR(WarmMount(warmer, target, located.tree_directory));
-    if (!options.json) fmt::print("worker: {} read\n", FormatByteSize(result.read_bytes));
+  WarmingResult result = warmer->result();
+  if (has_proxies && !UsesPrimaryProxy(*fetcher)) {
+    fmt::print(stderr, "warning: no proxy of the site works, so only this worker has the data\n");
+    result.pack_count = result.pack_bytes = 0;
   }
-  ZENITH_ASSIGN_OR_RETURN(const auto after, FetchCacheUsages(fetcher->sources(), warmed_mount));
-  ZENITH_RETURN_IF_ERROR(CheckDataWasRetained(before, after));
   if (options.json) {
     fmt::print("{}\n", SerializeJson({{"packs", result.pack_count},
                                       {"pack_bytes", result.pack_bytes},
                                       {"read_bytes", result.read_bytes}}));
+    return OkStatus();
   }
+  if (has_proxies)
+    fmt::print("proxies: {} in {} packs\n", FormatByteSize(result.pack_bytes), result.pack_count);
+  if (!warmed_mount.empty()) fmt::print("worker: {} read\n", FormatByteSize(result.read_bytes));
   return OkStatus();
 }
 

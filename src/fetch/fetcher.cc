@@ -142,7 +142,14 @@ void FetcherImpl::RecordDelivery(const Hash& object, const TransferResult& resul
 }
 
 void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback callback) {
-  const std::vector<int> proxies = selector_.RankProxies(manifest_key_);
+  std::vector<int> proxies = selector_.RankProxies(manifest_key_);
+  // Only the first proxy counts the worker.
+  if (request.url == kWorkerReportUrlPath) {
+    std::ranges::stable_partition(proxies, [&](int proxy) {
+      return selector_.TakesReports(proxy) && !selector_.IsBackupProxy(proxy) &&
+             selector_.IsProxyHealthy(proxy);
+    });
+  }
   const int replica = selector_.RankReplicas().front();
   // Send no trace report to a backup proxy, which would then push this site's releases to its own
   // site.
@@ -167,7 +174,9 @@ void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback ca
     if (copy.method == "GET") copy.method = "HEAD";
     copy.headers.Add(kCopyHeader, "1");
     http_->Start(std::move(copy), [this, proxy](const StatusOr<HttpClientResponse>& response) {
-      if (response.ok()) selector_.ReportProxyKind(proxy, IsFromZenithProxy(response->headers));
+      if (!response.ok()) return;
+      selector_.ReportProxyKind(proxy, IsFromZenithProxy(response->headers));
+      selector_.SetTakesReports(proxy, response->headers.Contains(kReportIntervalHeader));
     });
   }
   if (request.method != "GET") {
@@ -220,6 +229,8 @@ FetchedManifest FetcherImpl::ConvertManifestResult(const ManifestRequest& reques
   const HttpHeaders& headers = result.response.headers;
   const bool is_from_zenith_proxy = IsFromZenithProxy(headers);
   const std::optional<uint64_t> age_seconds = headers.GetNumber("Age");
+  if (result.route.proxy != kDirect)
+    selector_.SetTakesReports(result.route.proxy, headers.Contains(kReportIntervalHeader));
   if (const auto interval_ms = headers.GetNumber(kReportIntervalHeader))
     selector_.SetReportIntervalMs(*interval_ms);
   if (const auto latency_ms = headers.GetNumber(kUpstreamLatencyHeader)) {

@@ -178,6 +178,16 @@ bool SourceSelector::IsZenithProxy(int proxy) const {
   return proxy != kDirect && proxies_[proxy].status.is_zenith_proxy;
 }
 
+void SourceSelector::SetTakesReports(int proxy, bool takes_reports) {
+  const MutexLock lock(mutex_);
+  proxies_[proxy].takes_reports = takes_reports;
+}
+
+bool SourceSelector::TakesReports(int proxy) const {
+  const MutexLock lock(mutex_);
+  return proxy != kDirect && proxies_[proxy].takes_reports;
+}
+
 bool SourceSelector::IsProxyHealthy(int proxy) const {
   const MutexLock lock(mutex_);
   return proxy == kDirect || proxies_[proxy].status.is_healthy;

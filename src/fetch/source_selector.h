@@ -116,6 +116,9 @@ class SourceSelector {
   void ReportProxyDelivery(int proxy);
   void ReportReplicaDelivery(int replica);
 
+  // Whether the last response of `proxy` has had kReportIntervalHeader.
+  void SetTakesReports(int proxy, bool takes_reports);
+  bool TakesReports(int proxy) const;
   // The last value of kReportIntervalHeader, or 0 if no proxy has sent one.
   void SetReportIntervalMs(uint64_t interval_ms) { report_interval_ms_ = interval_ms; }
   uint64_t GetReportIntervalMs() const { return report_interval_ms_; }
@@ -127,8 +130,9 @@ class SourceSelector {
   struct Source {
     SourceStatus status;
     bool has_answered = false;  // A replica: with a manifest, verified or not.
-    bool is_silent = false;     // Only ReportProxySilence has demoted it.
-    int failure_count = 0;      // Since the last verified object.
+    bool takes_reports = false;
+    bool is_silent = false;  // Only ReportProxySilence has demoted it.
+    int failure_count = 0;   // Since the last verified object.
     int max_failure_count = fetch_tuning::kMaxBackoffDoublings;
     bool is_slow = false;
     // The proxy through which a manifest request failed, if that is the only cause of the demotion.

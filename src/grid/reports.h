@@ -13,11 +13,11 @@
 #include "base/status.h"
 #include "base/text.h"
 #include "grid/usage_table.h"
+#include "http/protocol.h"
 
 namespace zenith {
 
-// Paths below a repository's base URL.
-inline constexpr std::string_view kWorkerReportUrlPath = "/worker-report";  // POST, to a proxy.
+// Paths below a repository's base URL. A WorkerReport goes to kWorkerReportUrlPath of a proxy.
 inline constexpr std::string_view kSitesUrlPath = "/sites";  // POST a SiteReport, or GET the page.
 inline constexpr std::string_view kSiteReportsUrlPath = "/site-reports";  // GET a GridState.
 inline constexpr std::string_view kSiteUsageUrlPath = "/site-usage";      // Likewise, with uses.

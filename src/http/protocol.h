@@ -29,6 +29,12 @@ inline constexpr std::string_view kTracesUrlPath = "/traces";
 // POST, through a Zenith proxy only, with a body from EncodePrefetchHints. The proxy answers 202 at
 // once and fetches the objects from that base URL, in order, after all demand.
 inline constexpr std::string_view kPrefetchUrlPath = "/prefetch";
+// POST hashes to a proxy itself, which answers how many of those objects its disk lacks. It first
+// writes those that it holds only in memory and, with the parameter "renew", would evict soon.
+// With "sync", it makes its cache durable.
+inline constexpr std::string_view kAbsentObjectsUrlPath = "/absent-objects";
+inline constexpr size_t kMaxPresenceQueryCount = 256;
+inline constexpr std::string_view kWorkerReportUrlPath = "/worker-report";  // See grid/reports.h.
 // "1" on a prefetch request with HintPriority::kBackground: all other hints go first. A proxy also
 // sets it on a speculative request that it forwards to a sibling.
 inline constexpr std::string_view kBackgroundHeader = "Zenith-Background";

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/byte_stream.h"
 #include "base/json.h"
 #include "base/version.h"
 #include "http/peer_protocol.h"
@@ -141,6 +142,10 @@ class SiteProxy final : public Proxy {
     if (request.origin.empty() && request.method == "POST" && request.path == kClaimsUrlPath) {
       return responder.Send(peer_tracker_.HandleClaim(request));
     }
+    if (request.origin.empty() && request.method == "POST" &&
+        request.path == kAbsentObjectsUrlPath) {
+      return handle_presence_query_(std::move(request), responder);
+    }
     const std::optional<ObjectUrlPath> object = ParseObjectUrlPath(request.path);
     const std::optional<std::string_view> own_url = request.headers.Get(kSiblingHeader);
     if (own_url) {
@@ -188,6 +193,24 @@ class SiteProxy final : public Proxy {
       return ForwardStatusRequest(upstream_url->append(resource), responder);
     }
     responder.Send(MakeTextResponse(404, Quote(path) + " is not a part of a repository"));
+  }
+
+  HttpResponse CountAbsentObjects(const HttpRequest& request) {
+    if (request.body.size() % Hash::kSize != 0 ||
+        request.body.size() > kMaxPresenceQueryCount * Hash::kSize) {
+      return MakeTextResponse(
+          400, fmt::format("the body must be at most {} hashes", kMaxPresenceQueryCount));
+    }
+    const bool renews = request.GetQueryParameter("renew").has_value();
+    uint64_t absent_count = 0;
+    for (ByteReader reader(request.body); !reader.IsFullyConsumed();) {
+      const Hash hash = reader.ReadHash();
+      if (renews) cache_.Renew(hash);
+      if (!cache_.EnsureOnDisk(hash)) ++absent_count;
+    }
+    const Status sync = request.GetQueryParameter("sync") ? cache_.SyncAllEntries() : OkStatus();
+    return sync.ok() ? MakeTextResponse(200, std::to_string(absent_count))
+                     : MakeErrorResponse(sync);
   }
 
   HttpResponse HandleDirectRequest(const HttpRequest& request) const {
@@ -298,6 +321,8 @@ class SiteProxy final : public Proxy {
   RepositoryList repositories_;
   SiteTraces traces_;
   PurgeFollower purges_;
+  const HttpHandler handle_presence_query_ =
+      MakeBlockingHandler(std::bind_front(&SiteProxy::CountAbsentObjects, this), 2);
   std::unique_ptr<HttpServer> server_;
 };
 

@@ -34,6 +34,7 @@ HttpBody ProxyCache::Store(const Hash& hash, std::string bytes, uint64_t invento
   if (const uint64_t count = ++memory_only_count_; log_throttle_.ShouldLog()) {
     LogWarning("{} ({} objects so far were kept in memory only)", status, count);
   }
+  const MutexLock lock(insertion_mutex_);
   memory_.Insert(hash, body, body.size() + kEntryOverheadBytes);
   if (MayBePurged(hash, inventory_count)) memory_.Erase(hash);
   return body;
@@ -68,19 +69,37 @@ Status ProxyCache::EraseIf(const std::function<bool(HashPrefix)>& should_erase) 
   return disk_->EraseIf(should_erase);
 }
 
-Status ProxyCache::PutUnlessPurged(const Hash& hash, std::string_view bytes,
-                                   uint64_t inventory_count) {
+Status ProxyCache::RunWrite(absl::FunctionRef<Status()> write) {
   MutexLock lock(mutex_);
   const uint64_t write_id = next_write_id_++;
   running_write_ids_.insert(write_id);
   lock.unlock();
-  Status status = suspects_.Save(GetHashPrefix(hash));
-  // A purge may have begun since Store.
-  if (status.ok() && !MayBePurged(hash, inventory_count)) status = disk_->Put(hash, bytes);
+  Status status = write();
   lock.lock();
   running_write_ids_.erase(write_id);
   write_end_condition_.notify_all();
   return status;
+}
+
+Status ProxyCache::PutUnlessPurged(const Hash& hash, std::string_view bytes,
+                                   uint64_t inventory_count) {
+  return RunWrite([&] {
+    ZENITH_RETURN_IF_ERROR(suspects_.Save(GetHashPrefix(hash)));
+    // A purge may have begun since Store.
+    return MayBePurged(hash, inventory_count) ? OkStatus() : disk_->Put(hash, bytes);
+  });
+}
+
+bool ProxyCache::EnsureOnDisk(const Hash& hash) {
+  if (disk_->Contains(hash)) return true;
+  // A purge erases the memory before it waits for writes, so the lookup is a part of the write.
+  RunWrite([&] {
+    MutexLock lock(insertion_mutex_);
+    const std::optional<HttpBody> body = memory_.Find(hash);
+    lock.unlock();
+    return body ? PutUnlessPurged(hash, body->bytes(), inventory_count_) : OkStatus();
+  }).IgnoreError();
+  return disk_->Contains(hash);
 }
 
 bool ProxyCache::MayBePurged(const Hash& hash, uint64_t inventory_count) {

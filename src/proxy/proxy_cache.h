@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -40,6 +41,13 @@ class ProxyCache {
   // Never blocks.
   bool Contains(const Hash& hash) const { return disk_->Contains(hash) || memory_.Contains(hash); }
 
+  // Writes the entry if only the memory has it, and returns whether the disk has it then. Waits for
+  // the disk.
+  bool EnsureOnDisk(const Hash& hash);
+  // See DiskCache for these two.
+  void Renew(const Hash& hash) { disk_->Renew(hash); }
+  Status SyncAllEntries() { return disk_->SyncAllEntries(); }
+
   // Reads the object and verifies it again.
   std::optional<HttpBody> Load(const Hash& hash);
 
@@ -77,6 +85,8 @@ class ProxyCache {
   // Returns kDeadlineExceeded if the disk is stalled. The write may then still succeed later.
   Status WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count);
   Status PutUnlessPurged(const Hash& hash, std::string_view bytes, uint64_t inventory_count);
+  // An EraseIf that begins during `write` waits for it.
+  Status RunWrite(absl::FunctionRef<Status()> write);
   // Returns from when on the disk counts as stalled unless it completes a write.
   MonotonicTime GetStallDeadline();
   bool MayBePurged(const Hash& hash, uint64_t inventory_count);
@@ -88,6 +98,7 @@ class ProxyCache {
   std::atomic<uint64_t> inventory_count_ = 0;
   std::atomic<uint64_t> applied_inventory_count_ = 0;
   LogThrottle log_throttle_;
+  Mutex insertion_mutex_;  // Held while `memory_` may have an entry that a purge has missed.
   LruCache<Hash, HttpBody> memory_{kMemoryBytes};
 
   Mutex mutex_;

@@ -74,6 +74,24 @@ std::vector<const NodeResponse*> ListLaterEpochHolders(const OriginState& state)
   return holders;
 }
 
+// Whether the `holders` of a later epoch have all restarted before it was established. Its standby
+// has then confirmed nothing, and no standby can take over for lack of voters.
+bool IsInterruptedTakeover(const OriginState& state, std::span<const NodeResponse* const> holders) {
+  const auto has_only_proposal = [](const NodeResponse* holder) {
+    const NodeStatus& status = holder->status;
+    return !status.is_voter && !status.epoch->IsEstablished() &&
+           status.revision < status.epoch->first_revision;
+  };
+  const auto may_have_confirmed = [&](const NodeResponse& response) {
+    const std::optional<Epoch>& epoch = response.status.epoch;
+    return response.status.is_epoch_unverified ||
+           (epoch && epoch->IsEstablished() && epoch->limit > state.recovery->own_epoch->limit);
+  };
+  return state.is_intact && state.recovery->own_epoch &&
+         std::ranges::all_of(holders, has_only_proposal) &&
+         std::ranges::none_of(state.recovery->query.responses, may_have_confirmed);
+}
+
 }  // namespace
 
 bool StartsAsStandby(const OriginState& state) {
@@ -120,7 +138,9 @@ void YieldToSuccessor(OriginState& state, Transition& transition, const std::str
 
 const NodeResponse* FindSuccessor(const OriginState& state) {
   if (state.is_standby || state.recovery->is_forced) return nullptr;
-  for (const NodeResponse* holder : ListLaterEpochHolders(state)) {
+  const std::vector<const NodeResponse*> holders = ListLaterEpochHolders(state);
+  if (IsInterruptedTakeover(state, holders)) return nullptr;
+  for (const NodeResponse* holder : holders) {
     const NodeStatus& status = holder->status;
     // The silence of a replica that no origin has admitted counts only from its own start.
     const bool is_running = status.is_voter && !HasLostOrigin(state, status);

@@ -149,6 +149,27 @@ TEST(SimulationTest, FormerOriginYieldsAlthoughOneReplicaHasLostTheSuccessor) {
   EXPECT_EQ(simulation.GetConfirmedCount(), 2);
 }
 
+// Only the first replica can store the standby's proposal.
+TEST(SimulationTest, OriginRecoversAfterAnOutageDuringATakeover) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const Simulation simulation = RunChoices(scenario, {{kToggleFullDisk, 3},
+                                                      {kToggleFullDisk, 4},
+                                                      {kCrash},
+                                                      {kWait},
+                                                      {kCrash, 1},
+                                                      {kToggleFullDisk, 3},
+                                                      {kToggleFullDisk, 4},
+                                                      {kRestart, 2},
+                                                      {kRestart, 3},
+                                                      {kRestart, 4},
+                                                      {kRestart, 1},
+                                                      {kRestart},
+                                                      {kWait},
+                                                      {kPublish}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 2);
+}
+
 TEST(SimulationTest, ForcedRecoveryWaitsForAReplicaWhoseStatusItRejects) {
   const Scenario scenario;
   const Simulation simulation = RunChoices(scenario, {{kToggleLink, 1, 0},

@@ -164,10 +164,14 @@ class SegmentedCache final : public DiskCache {
   }
 
   Status SyncNewestEntries() override {
-    if (options_.is_read_only) return OkStatus();
     const bool has_other_writers = GetStatistics().foreign_bytes > 0;
-    std::vector<CacheSegmentPtr> segments = index_.ListNewestSegments(
-        has_other_writers ? kSyncedSharedSegmentCount : kSyncedSegmentCount);
+    return SyncSegments(has_other_writers ? kSyncedSharedSegmentCount : kSyncedSegmentCount);
+  }
+  Status SyncAllEntries() override { return SyncSegments(SIZE_MAX); }
+
+  Status SyncSegments(size_t newest_count) {
+    if (options_.is_read_only) return OkStatus();
+    std::vector<CacheSegmentPtr> segments = index_.ListNewestSegments(newest_count);
     const CacheSegmentPtr last_written = index_.FindLastWrittenSegment();
     if (last_written != nullptr && std::ranges::count(segments, last_written) == 0)
       segments.push_back(last_written);

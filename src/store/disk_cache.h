@@ -155,6 +155,7 @@ class DiskCache {
 
   // Makes the entries of the newest segments durable, which includes the last writes.
   virtual absl::Status SyncNewestEntries() { return absl::OkStatus(); }
+  virtual absl::Status SyncAllEntries() { return absl::OkStatus(); }
 
   virtual DiskCacheStatistics GetStatistics() const = 0;
 };

@@ -119,6 +119,15 @@ class Client {
     return OkStatus();
   }
 
+  // Returns how many of `blocks`, each with the hash of its pack, the disk cache lacks. If
+  // `renews`, it writes those again that it would evict soon. Blocks.
+  virtual StatusOr<size_t> CountAbsentBlocks(std::span<const std::pair<Hash, Hash>> /*blocks*/,
+                                             bool /*renews*/) {
+    return UnimplementedError("this client has no disk cache");
+  }
+  // Makes all that the disk cache holds durable. Blocks.
+  virtual Status SyncCache() { return OkStatus(); }
+
   // How long the reads of a pinned job are repeated while no source answers.
   virtual Duration GetPinnedRetryTime() const = 0;
 

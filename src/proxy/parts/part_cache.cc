@@ -84,6 +84,17 @@ bool PartCache::Contains(const ObjectPart& part) const {
          (!part.IsWhole() && CountRangeBytes(ListCachedRanges(part)) == part.CountBytes());
 }
 
+bool PartCache::EnsureOnDisk(const ObjectPart& part) {
+  if (entries_.EnsureOnDisk(part.object.hash)) return true;
+  if (part.IsWhole()) return false;
+  std::vector<ByteRange> ranges;
+  for (const Entry& entry : ListEntries(part.object.hash, part.ranges)) {
+    if (entries_.EnsureOnDisk(entry.MakeKey())) ranges.push_back(entry.GetRange());
+  }
+  return !ranges.empty() &&
+         CountRangeBytes(IntersectRanges(part.ranges, MergeRanges(ranges))) == part.CountBytes();
+}
+
 std::optional<HttpBody> PartCache::Find(const ObjectPart& part) {
   return ReadPart(part,
                   [this](const Hash& key, ByteRange range) { return entries_.Find(key, range); });

@@ -35,8 +35,11 @@ class PartCache {
 
   // These may wait for the disk. See the methods of ProxyCache.
   std::optional<HttpBody> Load(const ObjectPart& part);
+  bool EnsureOnDisk(const ObjectPart& part);
   HttpBody Store(const ObjectPart& part, std::string bytes, uint64_t inventory_count);
 
+  // The bytes that other processes have removed from the disk.
+  uint64_t GetRemovedBytes() const { return entries_.GetStatistics().removed_bytes; }
   uint64_t inventory_count() const { return entries_.inventory_count(); }
   uint64_t applied_inventory_count() const { return entries_.applied_inventory_count(); }
   SuspectObjects& suspects() { return entries_.suspects(); }

@@ -47,21 +47,27 @@ StatusOr<std::string> ReadBody(const HttpBody& body) {
 }  // namespace
 
 struct ReleasePusher::Push {
-  bool IsActive() const { return !is_planned || !remaining.empty() || fetch_count > 0; }
-  bool IsComplete() const { return !IsActive() && failure_count == 0 && !is_over_budget; }
+  bool IsActive() const { return !is_finished; }
+  bool IsComplete(uint64_t current_removed_bytes) const {
+    return !IsActive() && failure_count == 0 && !is_over_budget &&
+           removed_bytes == current_removed_bytes;
+  }
 
   PushRequest request;
   Duration retry_delay;
   bool has_guesses = false;  // A repeated push keeps them, although the site then lacks less.
   MonotonicTime start_time = GetMonotonicTime();
-  bool is_planned = false;
+  bool is_finished = false;
+  bool is_being_checked = false;
   bool is_superseded = false;
   bool is_over_budget = false;
+  std::vector<ObjectPart> parts;  // Until their presence on the disk is checked.
   std::deque<ObjectPart> remaining;
   int fetch_count = 0;
   int failure_count = 0;
   uint64_t total_bytes = 0;
   uint64_t cached_bytes = 0;
+  uint64_t removed_bytes = 0;  // PartCache::GetRemovedBytes before the check of `parts`.
 };
 
 ReleasePusher::ReleasePusher(PartCache& cache, PartFetcher& fetcher,
@@ -81,6 +87,7 @@ ReleasePusher::ReleasePusher(PartCache& cache, PartFetcher& fetcher,
 
 bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteShard& shard,
                                 bool is_urgent) {
+  const uint64_t removed_bytes = cache_.GetRemovedBytes();
   const MutexLock lock(mutex_);
   std::erase_if(requests, [&](const PushRequest& request) {
     mutex_.AssumeHeld();
@@ -97,7 +104,7 @@ bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteSha
         std::erase(queue_, push);
         queue_.push_front(push);
       }
-      if (push->IsActive() || push->IsComplete() ||
+      if (push->IsActive() || push->IsComplete(removed_bytes) ||
           GetMonotonicTime() < push->start_time + push->retry_delay) {
         return true;
       }
@@ -158,16 +165,21 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
   const StatusOr<TraceBundle> bundle = bytes.ok() ? DecodeTraceBundle(*bytes) : bytes.status();
   const auto estimate_fetch_bytes = std::bind_front(&PartFetcher::EstimateFetchBytes, &fetcher_);
   PushPlan plan = bundle.ok() ? MakePushPlan(*bundle, shard, estimate_fetch_bytes) : PushPlan();
+  // While the disk refuses what an earlier attempt has left in memory, more would be lost too.
+  const bool is_disk_failing = std::ranges::any_of(plan.traced_parts, [&](const ObjectPart& part) {
+    return cache_.Contains(part) && !cache_.EnsureOnDisk(part);
+  });
   const MutexLock lock(mutex_);
-  push->is_planned = true;
-  if (!bundle.ok()) {
+  if (!bundle.ok() || is_disk_failing) {
     ++push->failure_count;
-    return LogDebug("cannot push {}: {}", Quote("/" + entry.release), bundle.status());
+    push->is_finished = true;
+    return LogDebug("cannot push {}: {}", Quote("/" + entry.release),
+                    bundle.ok() ? "the cache disk takes no data" : GetMessage(bundle.status()));
   }
   if (push->is_superseded) return;
   // A job that already runs sends its own guesses as hints.
   push->has_guesses |= plan.needs_guesses && !is_urgent;
-  std::vector<ObjectPart>& parts = plan.traced_parts;
+  std::vector<ObjectPart>& parts = push->parts = std::move(plan.traced_parts);
   if (push->has_guesses) parts.insert(parts.end(), plan.guesses.begin(), plan.guesses.end());
   for (const ObjectPart& part : parts) {
     shared_objects_.RecordSharing(part.object);
@@ -179,6 +191,7 @@ void ReleasePusher::PlanPush(const PushPtr& push, const SiteShard& shard, bool i
     }
   }
   queue_.insert(is_urgent ? queue_.begin() : queue_.end(), push);
+  StartPresenceCheck(push);
   StartFetches();
 }
 
@@ -191,6 +204,7 @@ void ReleasePusher::StartFetches() {
         push->failure_count >= kMaxFailuresPerPush) {
       push->remaining = {};
       queue_.pop_front();
+      StartPresenceCheck(push);
       continue;
     }
     const ObjectPart part = std::move(push->remaining.front());
@@ -220,6 +234,29 @@ void ReleasePusher::StartFetches() {
   }
 }
 
+void ReleasePusher::StartPresenceCheck(const PushPtr& push) {
+  if (push->fetch_count > 0 || !push->remaining.empty() || push->is_finished ||
+      std::exchange(push->is_being_checked, true)) {
+    return;
+  }
+  const auto check = [this, push, parts = std::exchange(push->parts, {})] {
+    const uint64_t removed_bytes = cache_.GetRemovedBytes();
+    uint64_t cached_bytes = 0;
+    for (const ObjectPart& part : parts) {
+      if (!stop_token_.stop_requested() && cache_.EnsureOnDisk(part))
+        cached_bytes += part.CountBytes();
+    }
+    const MutexLock lock(mutex_);
+    push->cached_bytes = cached_bytes;
+    push->removed_bytes = removed_bytes;
+    push->failure_count = cached_bytes < push->total_bytes ? 1 : 0;
+    push->is_finished = true;
+  };
+  if (pool_.TrySubmit(check)) return;
+  ++push->failure_count;
+  push->is_finished = true;
+}
+
 void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectPart& part, bool is_stored) {
   const MutexLock lock(mutex_);
   --push->fetch_count;
@@ -238,6 +275,7 @@ void ReleasePusher::FinishFetch(const PushPtr& push, const ObjectPart& part, boo
       unread_sizes_.Erase(part.object.hash);
     }
   }
+  StartPresenceCheck(push);
   StartFetches();
 }
 
@@ -261,11 +299,12 @@ void ReleasePusher::ForgetRemovedReleases(const std::string& upstream_url,
 
 std::vector<PushStatus> ReleasePusher::ListStatuses() const {
   std::vector<PushStatus> statuses;
+  const uint64_t removed_bytes = cache_.GetRemovedBytes();
   const MutexLock lock(mutex_);
   for (const auto& [release, push] : pushes_) {
     std::string_view state = push->is_over_budget ? "over-budget" : "failed";
     if (push->IsActive()) state = "fetching";
-    if (push->IsComplete()) state = "complete";
+    if (push->IsComplete(removed_bytes)) state = "complete";
     statuses.push_back({release, push->request.entry.bundle, state, push->total_bytes,
                         push->cached_bytes, push->request.upstream_url, push->start_time});
   }

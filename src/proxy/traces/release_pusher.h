@@ -60,6 +60,9 @@ class ReleasePusher {
   Status FetchUpperCatalogs(const std::vector<PushRequest>& requests);
 
   void StartFetches() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Ends `push` once its last fetch has ended. It is complete if all its parts are on the disk
+  // then.
+  void StartPresenceCheck(const PushPtr& push) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void FinishFetch(const PushPtr& push, const ObjectPart& part, bool is_stored);
 
   PartCache& cache_;

@@ -77,6 +77,9 @@ class LayeredCache final : public DiskCache {
     return status;
   }
 
+  Status SyncAllEntries() override {
+    return layers_.empty() ? OkStatus() : layers_.front()->SyncAllEntries();
+  }
   Status SyncNewestEntries() override {
     return layers_.empty() ? OkStatus() : layers_.front()->SyncNewestEntries();
   }

@@ -2,6 +2,7 @@
 
 #include <linux/capability.h>
 
+#include "base/byte_stream.h"
 #include "base/metrics.h"
 #include "worker/daemon/control_message.h"
 #include "worker/daemon/job_revision.h"
@@ -91,8 +92,8 @@ bool ControlServer::MayWaitForNetwork(const Request& request) {
   const auto message = request.GetArgument<ControlMessage>(sizeof(fuse_ioctl_in));
   if (message.reply_id != 0) return false;
   const nlohmann::json command = ParseCommand(message);
-  return command.contains("tag") || command.contains("revision") ||
-         GetStringField(command, "command") == "switch" ||
+  return command.contains("tag") || command.contains("revision") || command.contains("renew") ||
+         command.contains("sync") || GetStringField(command, "command") == "switch" ||
          GetStringField(command, "command") == "store_metadata";
 }
 
@@ -136,6 +137,18 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
         context_.client().StoreMetadata(node.revision.root, path, command.contains("recursive"),
                                         [&] { return cancellation.IsCancelled(); }));
     return nlohmann::json::object();
+  }
+  if (name == "count_absent_blocks") {
+    const std::string hashes = DecodeHex(GetStringField(command, "hashes")).value_or("-");
+    if (hashes.size() % (2 * Hash::kSize) != 0)
+      return InvalidArgumentError("\"hashes\" are no pairs of hashes");
+    std::vector<std::pair<Hash, Hash>> blocks;
+    for (ByteReader reader(hashes); !reader.IsFullyConsumed();)
+      blocks.push_back({reader.ReadHash(), reader.ReadHash()});
+    if (command.contains("sync")) ZENITH_RETURN_IF_ERROR(context_.client().SyncCache());
+    ZENITH_ASSIGN_OR_RETURN(const size_t count,
+                            context_.client().CountAbsentBlocks(blocks, command.contains("renew")));
+    return nlohmann::json{{"count", count}};
   }
   if (name == "pin") {
     context_.jobs().RecordSchedulerJobId(caller.pid, caller.uid, GetStringField(command, "job_id"));

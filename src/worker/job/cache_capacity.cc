@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::chrono::seconds kStatusTimeout{3};
 constexpr std::chrono::seconds kCheckTimeout{30};
-constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 // A cache evicts up to a sixteenth of its capacity at once, and also holds the catalogs.
 constexpr uint64_t kUsablePercent = 90;
 
@@ -121,20 +120,14 @@ Status CheckTargetFits(Fetcher& fetcher, const TreeReader& reader, const Warming
   SpaceCounter counter(fetcher.sources(), caches);
   const auto add_range = [&](const std::string&, const Entry& file, uint64_t offset,
                              uint64_t size) -> Status {
-    for (uint64_t done = 0; done < size; done += kExtentWindowBytes) {
-      ZENITH_ASSIGN_OR_RETURN(
-          const auto extents,
-          reader.GetExtents(file, offset + done, std::min(size - done, kExtentWindowBytes)));
-      for (const auto& [file_offset, extent] : extents) {
-        if (extent.block) ZENITH_RETURN_IF_ERROR(counter.AddBlock(*extent.block));
-      }
-    }
-    return OkStatus();
+    return VisitBlocks(reader, file, offset, size,
+                       std::bind_front(&SpaceCounter::AddBlock, &counter));
   };
   return VisitTarget(fetcher, reader, target, add_range);
 }
 
-Status CheckDataWasRetained(const CacheUsages& before, const CacheUsages& after) {
+Status CheckDataWasRetained(const CacheUsages& before, const CacheUsages& after,
+                            absl::FunctionRef<bool(int)> is_presence_checked) {
   for (const auto& [index, usage] : after) {
     const auto found = before.find(index);
     if (found == before.end()) continue;
@@ -149,7 +142,8 @@ Status CheckDataWasRetained(const CacheUsages& before, const CacheUsages& after)
                                     usage.description);
     }
     // A cache evicts in the order of writing.
-    if (usage.evicted_bytes > initial.evicted_bytes + initial.used_bytes) {
+    if (!is_presence_checked(index) &&
+        usage.evicted_bytes > initial.evicted_bytes + initial.used_bytes) {
       return ResourceExhaustedError(
           "the data does not fit: the cache of {}, which holds {}, has already evicted a part",
           usage.description, FormatByteSize(usage.capacity_bytes));

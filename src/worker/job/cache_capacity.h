@@ -33,6 +33,8 @@ Status CheckTargetFits(Fetcher& fetcher, const TreeReader& reader, const Warming
                        const CacheUsages& caches);
 
 // Returns kResourceExhausted if a cache has lost data that it received between the two samples.
-Status CheckDataWasRetained(const CacheUsages& before, const CacheUsages& after);
+// Evictions count only for a cache whose index `is_presence_checked` rejects.
+Status CheckDataWasRetained(const CacheUsages& before, const CacheUsages& after,
+                            absl::FunctionRef<bool(int)> is_presence_checked);
 
 }  // namespace zenith

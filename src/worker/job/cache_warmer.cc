@@ -9,13 +9,11 @@
 #include "base/first_error.h"
 #include "base/mutex.h"
 #include "base/recent_map.h"
-#include "worker/content/file_reader.h"
 
 namespace zenith {
 namespace {
 
 constexpr ptrdiff_t kMaxPacksInFlight = 256;
-constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 
 // Returns the number of bytes read. A file that the caller may not read counts as empty. O_DIRECT
 // bypasses the page cache, which may hold data that the disk cache has evicted.
@@ -39,8 +37,17 @@ StatusOr<uint64_t> ReadAndDiscard(const std::string& path, uint64_t offset, uint
 }  // namespace
 
 CacheWarmer::CacheWarmer(Fetcher& fetcher)
-    : fetcher_(fetcher),
-      reader_([&fetcher](const ObjectRef& object) { return fetcher.GetObject(object); }) {}
+    : fetcher_(fetcher), reader_([this](const ObjectRef& object) {
+        MutexLock lock(loaded_mutex_);
+        loaded_objects_.insert(object.hash);
+        lock.unlock();
+        return fetcher_.GetObject(object);
+      }) {}
+
+std::vector<Hash> CacheWarmer::ListLoadedObjects() const {
+  const MutexLock lock(loaded_mutex_);
+  return {loaded_objects_.begin(), loaded_objects_.end()};
+}
 
 Status CacheWarmer::WarmProxies(const WarmingTarget& target) {
   Mutex mutex;  // Guards `requested_packs` and `result_`.
@@ -66,13 +73,10 @@ Status CacheWarmer::WarmProxies(const WarmingTarget& target) {
   error.Update(VisitTarget(
       fetcher_, reader_, target,
       [&](const std::string&, const Entry& file, uint64_t offset, uint64_t size) -> Status {
-        for (uint64_t done = 0; done < size && error.GetStatus().ok(); done += kExtentWindowBytes) {
-          ZENITH_ASSIGN_OR_RETURN(
-              const auto extents,
-              reader_.GetExtents(file, offset + done, std::min(size - done, kExtentWindowBytes)));
-          std::ranges::for_each(ListBlocks(extents), request_pack);
-        }
-        return error.GetStatus();
+        return VisitBlocks(reader_, file, offset, size, [&](const BlockRef& block) {
+          request_pack(block);
+          return error.GetStatus();
+        });
       }));
   for (ptrdiff_t slot = 0; slot < kMaxPacksInFlight; ++slot) free_slots->acquire();
   return error.GetStatus();

@@ -1,9 +1,12 @@
 // Fills caches with a release before any job needs it.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <string>
 
+#include "base/mutex.h"
 #include "catalog/tree_reader.h"
 #include "fetch/fetcher.h"
 #include "worker/job/warming_target.h"
@@ -29,10 +32,14 @@ class CacheWarmer {
   Status WarmMount(const WarmingTarget& target, const std::string& mount_point);
 
   const TreeReader& reader() const { return reader_; }
+  // Returns the catalogs and extent pages that `reader` has fetched.
+  std::vector<Hash> ListLoadedObjects() const;
   const WarmingResult& result() const { return result_; }
 
  private:
   Fetcher& fetcher_;
+  mutable Mutex loaded_mutex_;
+  absl::flat_hash_set<Hash> loaded_objects_ ABSL_GUARDED_BY(loaded_mutex_);
   const TreeReader reader_;
   WarmingResult result_;
 };

@@ -10,6 +10,7 @@ namespace {
 constexpr int kThreadCount = 32;
 constexpr size_t kMaxQueuedCatalogs = 4096;
 constexpr size_t kRangesPerTask = 32;
+constexpr uint64_t kExtentWindowBytes = 256 * kMiB;
 
 // Visits every file of a subtree, with one task per catalog.
 class ParallelWalk {
@@ -89,6 +90,19 @@ Status VisitProfile(const TreeReader& reader, const WarmingTarget& target, const
 }
 
 }  // namespace
+
+Status VisitBlocks(const TreeReader& reader, const Entry& file, uint64_t offset, uint64_t size,
+                   absl::FunctionRef<Status(const BlockRef&)> visit) {
+  for (uint64_t done = 0; done < size; done += kExtentWindowBytes) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const auto extents,
+        reader.GetExtents(file, offset + done, std::min(size - done, kExtentWindowBytes)));
+    for (const auto& [file_offset, extent] : extents) {
+      if (extent.block) ZENITH_RETURN_IF_ERROR(visit(*extent.block));
+    }
+  }
+  return OkStatus();
+}
 
 Status VisitTarget(Fetcher& fetcher, const TreeReader& reader, const WarmingTarget& target,
                    const RangeVisitor& visit) {

@@ -1,6 +1,8 @@
 // Enumerates the file ranges with which `zenith prefetch` fills a cache.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -24,5 +26,9 @@ using RangeVisitor = std::function<Status(const std::string& path, const Entry& 
 // Passes every range of `target` to `visit`, and stops at the first error.
 Status VisitTarget(Fetcher& fetcher, const TreeReader& reader, const WarmingTarget& target,
                    const RangeVisitor& visit);
+
+// Calls `visit` for each block of a range of `file`, up to the first error.
+Status VisitBlocks(const TreeReader& reader, const Entry& file, uint64_t offset, uint64_t size,
+                   absl::FunctionRef<Status(const BlockRef&)> visit);
 
 }  // namespace zenith

@@ -1,0 +1,119 @@
+"""A prefetch or a push is complete only once its data is on the cache disks."""
+
+import json
+import random
+import subprocess
+import threading
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.fault_relay import FaultRelay
+from harness.processes import TIMEOUT_SECONDS, ZENITH_BINARY
+from harness.repositories import mount_small_disk
+from harness.traces import list_reads, post_report, wait_for_push
+
+MIB = 1 << 20
+
+
+def generate_files(prefix, count):
+    return {f"{prefix}{index}": random.randbytes(MIB) for index in range(count)}
+
+
+def read_files(directory, names):
+    return {name: (directory / name).read_bytes() for name in names}
+
+
+def prefetch_to_proxy(cluster, proxy, path, **options):
+    return run_zenith("prefetch", cluster.origin.url, "--path", path, "--trust", cluster.trust_key,
+                      "--proxy", proxy.url, **options)
+
+
+@pytest.mark.parametrize("cache", ["mount", "proxy"])
+def test_prefetch_stores_again_what_its_own_writes_have_evicted(cluster, cache):
+    """The cache is full, and its older half holds a part of the release."""
+    cluster.start_origin()
+    paths = {"oldest": 20, "release/used": 16, "other": 28, "release/unused": 24}
+    files = {path: generate_files("file", count) for path, count in paths.items()}
+    for path, content in files.items():
+        cluster.publish(content, path)
+    proxies = [cluster.start_proxy("--cache-size=64M")] if cache == "proxy" else []
+    options = ["--no-prefetch", "--no-trace-reports", "--timeout=5s"]
+    mount = cluster.start_mount(*options, *["--cache-size=64M"] * (cache == "mount"))
+
+    def prefetch(path):
+        if proxies:
+            prefetch_to_proxy(cluster, proxies[0], path)
+        else:
+            run_zenith("prefetch", mount.path / path)
+
+    for path in ("oldest", "release/used", "other", "release"):
+        prefetch(path)
+    if not proxies:
+        mount.stop()
+    cluster.origin.stop()
+    if not proxies:
+        mount.start()
+    for path in ("release/used", "release/unused"):
+        assert read_files(mount.path / path, files[path]) == files[path]
+
+
+def test_prefetch_caches_one_revision_although_the_mount_switches(cluster):
+    cluster.start_origin()
+    files = generate_files("file", 48)
+    revision = cluster.publish(files, "app")["revision"]
+    has_switched, is_waiting = threading.Event(), threading.Event()
+
+    def delay_packs(path, status, body):
+        if len(body) >= MIB:
+            is_waiting.set()
+            has_switched.wait(TIMEOUT_SECONDS)
+        return status, body
+
+    with FaultRelay(cluster.origin.port) as relay:
+        mount = cluster.start_mount("--no-prefetch", sources=[relay.url])
+        relay.rewrite = delay_packs
+        with subprocess.Popen([ZENITH_BINARY, "prefetch", mount.path / "app"]) as prefetch:
+            assert is_waiting.wait(TIMEOUT_SECONDS)
+            cluster.publish(dict.fromkeys(files, "new"), "app")
+            wait_until(lambda: mount.get_status()["adopted_revision"] > revision, "the adoption")
+            has_switched.set()
+        assert prefetch.returncode == 0
+        relay.is_cut = True
+        assert read_files(mount.path / f".zenith/revisions/{revision}/app", files) == files
+
+
+def test_prefetch_names_a_site_without_a_working_proxy(cluster):
+    cluster.start_origin()
+    cluster.publish(generate_files("file", 1), "app")
+    proxy = cluster.start_proxy()
+    mount = cluster.start_mount("--allow-direct", "--timeout=2s")
+    proxy.stop()
+    run_zenith("prefetch", mount.path / "app", "--proxies-only", expected_exit_code=1)
+    result = wait_until(lambda: (result := run_zenith(
+        "prefetch", mount.path / "app", "--json", expected_exit_code=None)).stdout and result)
+    assert "no proxy of the site works" in result.stderr
+    assert json.loads(result.stdout)["packs"] == 0
+
+
+def test_push_to_a_full_disk_fails_and_is_repeated(cluster):
+    cluster.start_origin()
+    files = generate_files("lib/file", 4)
+    cluster.publish(files, "app/v1")
+    with mount_small_disk(cluster.directory / "proxy0", "32m") as disk:
+        proxy = cluster.start_proxy()
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=1M"], capture_output=True)
+        report = list_reads("app/v1", files)
+        post_report(cluster.origin, report, proxy)
+        wait_for_push(cluster, proxy, "/app/v1", "failed")
+        prefetch_to_proxy(cluster, proxy, "app/v1", expected_exit_code=1)
+        (disk / "filler").unlink()
+
+        def is_complete():
+            post_report(cluster.origin, report, proxy)  # Makes the proxy look at its pushes.
+            pushes = json.loads(proxy.fetch("status"))["prefetch"]
+            return [push["state"] for push in pushes] == ["complete"]
+
+        wait_until(is_complete, "the repeated push")
+        assert json.loads(proxy.fetch("status"))["cache_used_bytes"] >= 4 * MIB
+        proxy.stop()
