@@ -17,7 +17,7 @@ from harness.siblings import link_siblings
 from harness.static_server import serve_directory
 from harness.stored_copies import list_copies
 from test_purge import RELEASE, SECRET, assert_no_copies, purge
-from test_purge_remnants import expire_secret, publish_secret
+from test_purge_remnants import block_sweep, expire_secret, publish_secret
 
 LATER_CONTENT = random.Random(3).randbytes(300_000)
 
@@ -95,6 +95,23 @@ def test_restarted_proxy_knows_that_a_mirror_lags(cluster, site):
     site.proxy_relay.is_cut = False
     purge(cluster, "--timeout=2m")
     assert_no_copies([proxy], SECRET)
+
+
+@pytest.mark.parametrize("is_status_hidden", [False, True])
+def test_pack_from_a_mirror_that_still_sweeps_is_erased(cluster, site, is_status_hidden):
+    with FaultRelay(site.mirror.port) as front:
+        front.rewrite = lambda path, *reply: (
+            (404, reply[1][::-1]) if is_status_hidden and path.startswith("/status") else reply)
+        proxy = cluster.start_proxy(allowed=[cluster.origin, front])
+        with block_sweep(site.mirror):
+            site.purge()
+            site.reconnect_mirror()
+            wait_for_upstreams(proxy)
+            front.paths.clear()
+            wait_until(lambda: "/status" in front.paths, "another request for the status")
+            fetch_through(proxy, site.pack_url.replace(site.mirror.url, front.url))
+            purge(cluster, "--timeout=2m")
+            assert_no_copies([proxy], SECRET)
 
 
 def publish_later_pack(cluster):

@@ -54,6 +54,15 @@ def hold_download(server, pack):
         yield relay, release.close
 
 
+@contextlib.contextmanager
+def block_sweep(server):
+    """A sweep first empties this directory of files, and fails on a subdirectory."""
+    directory = server.directory / "state/check-staging/directory"
+    directory.mkdir(parents=True)
+    yield
+    directory.rmdir()
+
+
 def fail_held_download(relay, pack):
     wait_for_release = relay.rewrite
     relay.rewrite = lambda path, *reply: (

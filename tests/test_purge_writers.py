@@ -5,6 +5,7 @@ import contextlib
 import re
 import threading
 import time
+import urllib.error
 from pathlib import Path
 
 import pytest
@@ -15,7 +16,9 @@ from harness.replication import EXIT_UNCONFIRMED, create_origin, start_group
 from harness.repositories import get_status, wait_for_voters
 from harness.stored_copies import list_copies
 from test_purge import RELEASE, SECRET, assert_no_copies, purge
-from test_purge_remnants import expire_secret, hold_download, publish_secret, wait_for_request
+from test_purge_remnants import (
+    block_sweep, expire_secret, hold_download, publish_secret, wait_for_request,
+)
 from test_upload_copies import LARGE_CONTENT, publish_large
 
 ROOT = Path(__file__).parent.parent
@@ -110,6 +113,37 @@ def test_repair_of_a_purged_pack_stores_nothing(cluster, tmp_path):
         stored_pack.write_bytes(b"torn")
         wait_until(lambda: not stored_pack.exists() or list_copies(replica.directory, SECRET))
     assert_no_copies([replica], SECRET)
+
+
+def test_replica_relays_nothing_from_a_source_that_has_not_swept(cluster, tmp_path):
+    origin, source, pack = publish_secret(cluster, tmp_path)
+    upstream = cluster.start_replica()
+    upstream.wait_for_revision(1)
+    with block_sweep(upstream), FaultRelay(upstream.port) as relay:
+        mirror = cluster.start_replica(upstreams=[relay])
+        purge(cluster, *expire_secret(cluster, source), "--server", mirror.url, "--timeout=2m")
+        relay.rewrite = lambda path, *reply: reply if "/objects/" in path else (503, b"")
+        cluster.run_publisher_command("tag", "later", origin.get_revision())
+        upstream.wait_for_revision(origin.get_revision())
+        with pytest.raises(urllib.error.HTTPError):
+            mirror.fetch(pack.relative_to(origin.directory))
+        assert list_copies(upstream.directory, SECRET)
+
+
+def test_second_purge_does_not_cover_up_a_pack_that_the_first_has_yet_to_sweep(cluster, tmp_path):
+    origin, source, pack = publish_secret(cluster, tmp_path)
+    content, mirror = pack.read_bytes(), cluster.start_replica()
+    mirror.wait_for_revision(1)
+    mirror.stop()
+    arguments = expire_secret(cluster, source)
+    (tmp_path / "token").write_bytes(b"another secret")
+    with block_sweep(origin):
+        purge(cluster, *arguments, "--timeout=0", expected_exit_code=EXIT_UNCONFIRMED)
+        pack.write_bytes(content)  # As from a backup.
+        cluster.run_publisher_command("purge", "--content", tmp_path / "token", "--timeout=0",
+                                      expected_exit_code=None)
+    purge(cluster, "--content", tmp_path / "token", "--server", mirror.start().url, "--timeout=2m")
+    assert_no_copies([origin, mirror], SECRET)
 
 
 def test_origin_does_not_fetch_a_purged_pack_that_a_replica_misses(cluster, tmp_path):

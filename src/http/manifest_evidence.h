@@ -11,6 +11,9 @@
 namespace zenith {
 
 inline constexpr std::string_view kTimestampUrlPath = "/timestamp";
+// On a manifest response: the purge revision that the server has completed. On an object request:
+// the purge revision that the server must have completed in order to answer.
+inline constexpr std::string_view kPurgeRevisionHeader = "Zenith-Purge-Revision";
 
 // Sent as headers of a manifest response. A static web server sends none.
 struct ManifestEvidence {

@@ -12,6 +12,7 @@
 #include "origin/index_rebuilder.h"
 #include "origin/traces/trace_learner.h"
 #include "replica/garbage_collector.h"
+#include "replica/purge_sweeper.h"
 
 namespace zenith {
 namespace {
@@ -325,6 +326,8 @@ StatusOr<std::string> PublishService::RunPurge(const PublicKey& signer, bool is_
                                                const std::stop_token& stop_token) {
   ZENITH_ASSIGN_OR_RETURN(PurgeRequest request, DecodePurgeRequest(message));
   request.dry_run |= is_dry_session;
+  if (!request.dry_run)
+    ZENITH_RETURN_IF_ERROR(FinishPendingSweep(dependencies_.repository, stop_token));
   StoredCopies copies;
   // The longest step runs before Committer::Purge blocks sweeps.
   ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, storage_.objects.ListAllObjects());

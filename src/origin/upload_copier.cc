@@ -11,6 +11,12 @@ namespace zenith {
 
 using namespace origin_tuning;
 
+namespace {
+
+constexpr uint64_t kMinBatchBytesPerSecond = kMiB;
+
+}  // namespace
+
 void UploadCopier::AddObject(const ObjectRef& object) {
   const MutexLock lock(mutex_);
   if (targets_.replica_urls.empty() || is_stopped_ || !hashes_.insert(object.hash).second) return;
@@ -67,6 +73,7 @@ StatusOr<bool> UploadCopier::RequestCopy(const std::string& url, std::span<const
 void UploadCopier::CopyToReplica(size_t index, const std::stop_token& stop_token) {
   const std::string& url = targets_.replica_urls[index];
   std::vector<ObjectRef> batch;
+  MonotonicTime batch_deadline;
   Duration retry_delay = kFirstCopyRetryDelay;
   while (!stop_token.stop_requested()) {
     MutexLock lock(mutex_);
@@ -78,14 +85,18 @@ void UploadCopier::CopyToReplica(size_t index, const std::stop_token& stop_token
     }
     // The replica recognizes a running copy by its objects.
     if (batch.empty()) {
-      for (uint64_t byte_count = 0; first + batch.size() < objects_.size() &&
-                                    batch.size() < kMaxCopyObjectCount &&
-                                    byte_count < kCopyBatchBytes;) {
+      uint64_t byte_count = 0;
+      while (first + batch.size() < objects_.size() && batch.size() < kMaxCopyObjectCount &&
+             byte_count < kCopyBatchBytes) {
         byte_count += batch.emplace_back(objects_[first + batch.size()]).size;
       }
+      batch_deadline = GetMonotonicTime() + targets_.min_batch_timeout +
+                       std::chrono::seconds(byte_count / kMinBatchBytesPerSecond);
     }
     lock.unlock();
-    const StatusOr<bool> is_finished = RequestCopy(url, batch, stop_token);
+    StatusOr<bool> is_finished = RequestCopy(url, batch, stop_token);
+    if (!is_finished.value_or(true) && GetMonotonicTime() > batch_deadline)
+      is_finished = DeadlineExceededError("its copy of {} objects is too slow", batch.size());
     lock.lock();
     Progress& progress = replicas_[index];
     if (is_finished.value_or(false)) progress.copied_count += std::exchange(batch, {}).size();

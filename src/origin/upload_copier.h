@@ -21,6 +21,9 @@ struct CopyTargets {
   std::vector<std::string> replica_urls;
   HttpClient* http = nullptr;
   std::function<StatusOr<std::string>(std::string_view payload)> sign_request;
+  // A replica whose disk hangs reports its copy as running for good. It counts as failed after this
+  // time, plus a second per MiB.
+  Duration min_batch_timeout = std::chrono::seconds(30);
 };
 
 // Replicas sync one manifest at a time. So a large publish is committed only once a quorum has its

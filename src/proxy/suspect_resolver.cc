@@ -2,6 +2,7 @@
 
 #include "base/bounded_json.h"
 #include "format/key_list.h"
+#include "http/manifest_evidence.h"
 
 namespace zenith {
 namespace {
@@ -23,6 +24,22 @@ StatusOr<HttpClientResponse> SendRequest(HttpClient& client, std::string url,
                                       stop_token));
   if (response.status >= 500 && !absl::IsDataLoss(response.ToStatus())) return response.ToStatus();
   return response;
+}
+
+// Returns nullopt for a plain web server, and for a server before 0.3.0, which never purges.
+StatusOr<std::optional<uint64_t>> FetchCompletedRevision(HttpClient& client, const std::string& url,
+                                                         const std::stop_token& stop_token) {
+  ZENITH_ASSIGN_OR_RETURN(
+      HttpClientResponse response,
+      SendRequest(client, url + std::string(kStatusUrlPath), std::nullopt, stop_token));
+  const nlohmann::json status = ParseBoundedJson(response.body).value_or(nlohmann::json());
+  const auto found = status.find("purge_revision");
+  if (found != status.end() && found->is_number_unsigned()) return found->get<uint64_t>();
+  // A web server in front of a replica may hide its status.
+  ZENITH_ASSIGN_OR_RETURN(
+      response, SendRequest(client, url + std::string(kManifestUrlPath), std::nullopt, stop_token));
+  ZENITH_RETURN_IF_ERROR(response.ToStatus());
+  return response.headers.GetNumber(kPurgeRevisionHeader);
 }
 
 }  // namespace
@@ -79,14 +96,10 @@ Status SuspectResolver::UpdateUpstream(const ManifestCache::UpstreamStatus& stat
     return OkStatus();
   upstream.has_purged = had_purged || purge_revision == 0;
   if (upstream.has_purged) return OkStatus();
-  ZENITH_ASSIGN_OR_RETURN(
-      const HttpClientResponse response,
-      SendRequest(client_, status.url + std::string(kStatusUrlPath), std::nullopt, stop_token));
-  // A web server has no status, and a server before 0.3.0 never purges.
-  const nlohmann::json body = ParseBoundedJson(response.body).value_or(nlohmann::json());
-  const auto found = body.find("purge_revision");
-  upstream.has_purged = found == body.end() || !found->is_number_unsigned() ||
-                        *found >= std::min(purge_revision, manifest.purge_revision);
+  ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> completed_revision,
+                          FetchCompletedRevision(client_, status.url, stop_token));
+  upstream.has_purged = !completed_revision ||
+                        *completed_revision >= std::min(purge_revision, manifest.purge_revision);
   return OkStatus();
 }
 

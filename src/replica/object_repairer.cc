@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "http/manifest_evidence.h"
 #include "http/protocol.h"
 #include "replica/tuning.h"
 
@@ -12,12 +13,15 @@ namespace zenith {
 using namespace replica_tuning;
 
 StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Hash& hash,
-                                               std::optional<uint64_t> after_revision,
+                                               const SourceCondition& condition,
                                                bool& is_irreparable) {
   HttpClientRequest request;
   request.url = url + MakeObjectUrlPath(hash);
   request.headers.Add(kRepairHeader, "1");
-  if (after_revision) request.headers.Add(kAfterRevisionHeader, std::to_string(*after_revision));
+  if (condition.after_revision)
+    request.headers.Add(kAfterRevisionHeader, std::to_string(*condition.after_revision));
+  if (condition.purge_revision > 0)
+    request.headers.Add(kPurgeRevisionHeader, std::to_string(condition.purge_revision));
   request.max_response_bytes = kMaxObjectBytes;
   request.connect_timeout = kRepairConnectTimeout;
   request.stall_timeout = kRepairStallTimeout;
@@ -32,10 +36,10 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
 
 StatusOr<std::string> ObjectRepairer::DownloadOrDemoteSource(const std::string& url,
                                                              const Hash& hash,
-                                                             std::optional<uint64_t> after_revision,
+                                                             const SourceCondition& condition,
                                                              bool& is_irreparable) {
   const MonotonicTime start_time = GetMonotonicTime();
-  StatusOr<std::string> bytes = Download(url, hash, after_revision, is_irreparable);
+  StatusOr<std::string> bytes = Download(url, hash, condition, is_irreparable);
   if (const auto now = GetMonotonicTime();
       !bytes.ok() && now - start_time >= kRepairConnectTimeout) {
     const MutexLock lock(mutex_);
@@ -57,24 +61,23 @@ std::vector<std::string> ObjectRepairer::ListSourcesInOrder(const SourceLister& 
 }
 
 Status ObjectRepairer::Repair(const Hash& hash) {
-  return FetchObject(hash, StorePolicy::kAlways, std::nullopt).status();
+  return FetchObject(hash, StorePolicy::kAlways, {}).status();
 }
 
 Status ObjectRepairer::RepairMarked(const Hash& hash) {
-  return FetchObject(hash, StorePolicy::kIfMarked, std::nullopt).status();
+  return FetchObject(hash, StorePolicy::kIfMarked, {}).status();
 }
 
 StatusOr<std::string> ObjectRepairer::Fetch(const Hash& hash) {
-  ZENITH_ASSIGN_OR_RETURN(const HttpBody body,
-                          FetchObject(hash, StorePolicy::kNever, std::nullopt));
+  ZENITH_ASSIGN_OR_RETURN(const HttpBody body, FetchObject(hash, StorePolicy::kNever, {}));
   return std::string(body.bytes());
 }
 
 bool ObjectRepairer::IsIrreparableAt(const Hash& hash, uint64_t revision) {
-  const auto after_revision = revision > 0 ? std::optional(revision - 1) : std::nullopt;
+  const SourceCondition condition{revision > 0 ? std::optional(revision - 1) : std::nullopt};
   bool is_irreparable = false;
   for (const std::string& url : ListSourcesInOrder(list_source_urls_)) {
-    if (Download(url, hash, after_revision, is_irreparable).ok() || is_irreparable) break;
+    if (Download(url, hash, condition, is_irreparable).ok() || is_irreparable) break;
   }
   return is_irreparable;
 }
@@ -98,12 +101,12 @@ StatusOr<HttpBody> ObjectRepairer::StoreCopy(const Hash& hash, std::string bytes
 }
 
 StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy policy,
-                                               std::optional<uint64_t> after_revision) {
+                                               const SourceCondition& condition) {
   const ObjectRef purge_list = repository_.GetPurgeList();
   Status error = NotFoundError("no other node has object {}", hash);
   bool is_irreparable = false;
   for (const std::string& url : ListSourcesInOrder(list_source_urls_)) {
-    StatusOr<std::string> bytes = DownloadOrDemoteSource(url, hash, after_revision, is_irreparable);
+    StatusOr<std::string> bytes = DownloadOrDemoteSource(url, hash, condition, is_irreparable);
     if (!bytes.ok()) {
       if (!absl::IsNotFound(bytes.status())) error = bytes.status();
       continue;
@@ -118,8 +121,7 @@ StatusOr<HttpBody> ObjectRepairer::FetchObject(const Hash& hash, StorePolicy pol
     objects_.SetIrreparable(hash, is_origin_() || is_irreparable);
   } else if (list_fallback_urls_) {
     for (const std::string& url : ListSourcesInOrder(list_fallback_urls_)) {
-      StatusOr<std::string> bytes =
-          DownloadOrDemoteSource(url, hash, after_revision, is_irreparable);
+      StatusOr<std::string> bytes = DownloadOrDemoteSource(url, hash, condition, is_irreparable);
       if (bytes.ok()) return StoreCopy(hash, *std::move(bytes), policy, purge_list, url);
     }
   }
@@ -150,9 +152,14 @@ void ObjectRepairer::StartDownload(const Hash& hash, std::optional<uint64_t> hea
     // Read first, because the startup check may set the mark until it finishes.
     const bool is_mark_reliable = is_startup_check_finished_;
     const bool is_needed = objects_.IsCorrupt(hash);
-    const auto after_revision = is_mark_reliable && !is_needed ? head_revision : std::nullopt;
+    SourceCondition condition{is_mark_reliable && !is_needed ? head_revision : std::nullopt};
+    if (const auto head = repository_.GetHead(); head != nullptr && !is_needed)
+      condition.purge_revision = head->manifest.purge_revision;
+    // A source up to 0.5.0 knows only this condition.
+    if (condition.purge_revision > 0 && !condition.after_revision)
+      condition.after_revision = condition.purge_revision - 1;
     const StorePolicy policy = is_needed ? StorePolicy::kIfMarked : StorePolicy::kNever;
-    FinishDownload(hash, FetchObject(hash, policy, after_revision));
+    FinishDownload(hash, FetchObject(hash, policy, condition));
   };
   if (!pool_.TrySubmit(download)) {
     FinishDownload(hash, UnavailableError("too many repairs are queued"));

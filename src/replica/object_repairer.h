@@ -66,7 +66,8 @@ class ObjectRepairer {
   // queued. Concurrent calls for one hash share a download. Anybody can cause these calls, so the
   // sources are asked for absent objects only at a limited rate, and only an object with a
   // corruption mark is stored. Any other may have been collected. It is relayed from a source whose
-  // revision is above `head_revision` or, until FinishStartupCheck, from any source.
+  // revision is above `head_revision` or, until FinishStartupCheck, from any source. That source
+  // must have completed this node's purges, since no list names a purged pack that was collected.
   void StartDownload(const Hash& hash, std::optional<uint64_t> head_revision, Callback callback);
   // Declares that each absent object of the stored manifest now has a corruption mark.
   void FinishStartupCheck() { is_startup_check_finished_ = true; }
@@ -77,18 +78,21 @@ class ObjectRepairer {
 
  private:
   enum class StorePolicy { kNever, kIfMarked, kAlways };
+  struct SourceCondition {
+    std::optional<uint64_t> after_revision;  // See kAfterRevisionHeader.
+    uint64_t purge_revision = 0;             // See kPurgeRevisionHeader.
+  };
 
   // Puts the sources last that have recently timed out.
   std::vector<std::string> ListSourcesInOrder(const SourceLister& list_urls);
   StatusOr<std::string> Download(const std::string& url, const Hash& hash,
-                                 std::optional<uint64_t> after_revision, bool& is_irreparable);
+                                 const SourceCondition& condition, bool& is_irreparable);
   // Like Download, but demotes `url` if it fails after kRepairConnectTimeout or later.
   StatusOr<std::string> DownloadOrDemoteSource(const std::string& url, const Hash& hash,
-                                               std::optional<uint64_t> after_revision,
+                                               const SourceCondition& condition,
                                                bool& is_irreparable);
-  // `after_revision` is the value of kAfterRevisionHeader.
   StatusOr<HttpBody> FetchObject(const Hash& hash, StorePolicy policy,
-                                 std::optional<uint64_t> after_revision);
+                                 const SourceCondition& condition);
   StatusOr<HttpBody> StoreCopy(const Hash& hash, std::string bytes, StorePolicy policy,
                                const ObjectRef& purge_list, const std::string& source_url);
   bool ShouldAskSources(const Hash& hash) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

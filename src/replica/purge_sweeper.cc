@@ -19,6 +19,12 @@ TreeReader MakeReader(Repository& repository) {
   return TreeReader(std::bind_front(&ObjectStore::Get, &repository.objects()));
 }
 
+bool IsInventoryNew(Repository& repository, const std::string& inventory_id) {
+  return !inventory_id.empty() &&
+         inventory_id !=
+             ReadFile(repository.file_system(), repository.GetPurgeRecordPath(), kKiB).value_or("");
+}
+
 // Returns the stored packs that neither the inventory of `manifest` nor `walker` has.
 StatusOr<std::vector<Hash>> ListUnscannedPacks(Repository& repository, const Manifest& manifest,
                                                std::span<const Hash> stored_objects,
@@ -39,6 +45,7 @@ StatusOr<std::vector<Hash>> ListUnscannedPacks(Repository& repository, const Man
 Status RemovePurgedPacks(Repository& repository, const Manifest& manifest, bool keeps_leased_packs,
                          const std::stop_token& stop_token, bool& has_kept_pack) {
   if (manifest.purge_revision == 0) return OkStatus();
+  const MutexLock sweep_lock(repository.purge_sweep_mutex());
   ObjectStore& objects = repository.objects();
   const TreeReader reader = MakeReader(repository);
   ZENITH_RETURN_IF_ERROR(RemoveCheckStagingFiles(repository.file_system(), repository.directory()));
@@ -52,11 +59,8 @@ Status RemovePurgedPacks(Repository& repository, const Manifest& manifest, bool 
     return !std::ranges::binary_search(marked_objects, hash) &&
            absl::IsNotFound(objects.GetObjectInfo(hash).status());
   });
-  const std::string record_path = repository.GetPurgeRecordPath();
   ZENITH_ASSIGN_OR_RETURN(const std::string inventory_id, GetInventoryId(reader, manifest));
-  const bool is_inventory_new =
-      !inventory_id.empty() &&
-      inventory_id != ReadFile(repository.file_system(), record_path, kKiB).value_or("");
+  const bool is_inventory_new = IsInventoryNew(repository, inventory_id);
   if (packs.empty() && !is_inventory_new) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> stored_objects, objects.ListAllObjects());
   std::ranges::copy(marked_objects, back_inserter(stored_objects));
@@ -102,7 +106,8 @@ Status RemovePurgedPacks(Repository& repository, const Manifest& manifest, bool 
   }));
   ZENITH_RETURN_IF_ERROR(objects.Sync(objects.GetLostObjectCount()));
   // Without the record, the next start only repeats the work.
-  WriteFileDurably(repository.file_system(), record_path, inventory_id).IgnoreError();
+  WriteFileDurably(repository.file_system(), repository.GetPurgeRecordPath(), inventory_id)
+      .IgnoreError();
   return OkStatus();
 }
 
@@ -112,6 +117,17 @@ bool IsPurged(Repository& repository, const Hash& hash) {
   const auto head = repository.GetHead();
   return head != nullptr &&
          IsPackPurged(MakeReader(repository), head->manifest, hash).value_or(false);
+}
+
+Status FinishPendingSweep(Repository& repository, const std::stop_token& stop_token) {
+  const Manifest manifest = repository.GetHead()->manifest;
+  const StatusOr<std::string> inventory_id = GetInventoryId(MakeReader(repository), manifest);
+  if (inventory_id.ok() && !IsInventoryNew(repository, *inventory_id)) return OkStatus();
+  bool has_kept_pack = false;
+  return AddContext(
+      RemovePurgedPacks(repository, manifest, /*keeps_leased_packs=*/true, stop_token,
+                        has_kept_pack),
+      fmt::format("cannot complete the earlier purge of revision {}", manifest.purge_revision));
 }
 
 std::string GetCheckStagingPath(const std::string& repository_directory) {

@@ -15,6 +15,10 @@ bool IsPurged(Repository& repository, const Hash& hash);
 std::string GetCheckStagingPath(const std::string& repository_directory);
 Status RemoveCheckStagingFiles(FileSystem& file_system, const std::string& repository_directory);
 
+// Sweeps for the latest inventory, unless that is done. A purge calls this first, because its own
+// inventory replaces that one, and would otherwise have the packs that it omits.
+Status FinishPendingSweep(Repository& repository, const std::stop_token& stop_token);
+
 // After a start, and when the purge list changes, deletes without a grace period:
 //   - the listed packs, despite leases: a commit checks again that its objects are present;
 //   - once per inventory, the packs that it omits and that have no lease.

@@ -76,6 +76,7 @@ class Repository {
   // The file that names the last inventory that a purge has swept. A restore removes it.
   std::string GetPurgeRecordPath() const { return state_directory_ + "/purge-inventory"; }
 
+  Mutex& purge_sweep_mutex() { return purge_sweep_mutex_; }  // Held during a purge's sweep.
   // Makes PurgeSweeper run again, because a pack of the purge list may have been stored since.
   void RequestPurgeSweep() { ++purge_sweep_request_count_; }
   uint64_t purge_sweep_request_count() const { return purge_sweep_request_count_; }
@@ -152,6 +153,7 @@ class Repository {
   std::atomic<uint64_t> purge_sweep_request_count_ = 0;
   int64_t initial_commit_time_ns_ = 0;
 
+  Mutex purge_sweep_mutex_;
   Mutex commit_mutex_;
   mutable Mutex head_mutex_;
   std::shared_ptr<const RepositoryHead> head_ ABSL_GUARDED_BY(head_mutex_);

@@ -172,6 +172,8 @@ HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) co
   HttpResponse response = MakeManifestResponse(
       HttpBody::FromString(head->text), std::chrono::seconds(head->manifest.lifetime_seconds));
   response.headers.Add(kRoleHeader, role_);
+  if (head->manifest.purge_revision > 0)
+    response.headers.Add(kPurgeRevisionHeader, std::to_string(status.purge_revision));
   AddManifestEvidence({timestamps_.GetTimestamp(), GetQuorumSize(status), instance_,
                        ComputeListId(status.replica_urls)},
                       response.headers);
@@ -228,6 +230,11 @@ void RepositoryService::ServeObject(const Hash& hash, const HttpHeaders& headers
   if (after_revision && head_revision <= after_revision) {
     return responder.Send(
         MakeErrorResponse(NotFoundError("no revision above {} is stored", *after_revision)));
+  }
+  if (const auto purge_revision = headers.GetNumber(kPurgeRevisionHeader);
+      purge_revision && purge_sweeper_.GetCompletedRevision() < *purge_revision) {
+    return responder.Send(MakeErrorResponse(
+        UnavailableError("the purge of revision {} is not complete", *purge_revision)));
   }
   const StatusOr<HttpBody> body =
       OpenVerifiedObject(hash, headers.GetCacheDirective("no-cache").has_value());
