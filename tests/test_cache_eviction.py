@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import subprocess
 
 import pytest
 
@@ -12,7 +13,8 @@ MIB = 1 << 20
 WATCHES = "zenith_mount_renewal_watches_total"
 
 
-def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(cluster):
+@pytest.mark.parametrize("input_flag", ["fullblock", "direct"])
+def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(cluster, input_flag):
     cluster.start_origin()
     libraries = {f"lib/library{index}.so": random.randbytes(MIB // 2) for index in range(4)}
     cluster.publish(libraries, "app")
@@ -26,7 +28,8 @@ def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(clust
     for index in range(10):
         check_libraries()
         watch_count = mount.get_metric(WATCHES)
-        (mount.path / f"data{index}/file").read_bytes()
+        subprocess.run(["dd", f"if={mount.path}/data{index}/file", "of=/dev/null", "bs=1M",
+                        f"iflag={input_flag}", "status=none"], check=True)
         if index > 0:  # A round needs a cache that is a quarter full.
             wait_until(lambda count=watch_count: mount.get_metric(WATCHES) > count, "a round")
     assert 0 < mount.get_metric("zenith_mount_renewed_bytes_total") < 10 * MIB
@@ -60,7 +63,8 @@ def test_the_reads_of_a_prefetch_cause_no_copies_that_would_evict_its_data(clust
     content = random.randbytes(4 * step_bytes)
     cluster.publish({"file": content}, "app")
     mount = cluster.start_mount("--cache-size=32M", "--no-prefetch")
-    with (open(os.open(mount.path / "app/file", os.O_RDONLY | os.O_DIRECT), "rb", 0) as file,
+    prefetch_flags = os.O_RDONLY | os.O_DIRECT | os.O_APPEND  # kCacheWarmingOpenFlags
+    with (open(os.open(mount.path / "app/file", prefetch_flags), "rb", 0) as file,
           mmap.mmap(-1, step_bytes) as buffer):
         for offset in range(0, len(content), step_bytes):
             watch_count = mount.get_metric(WATCHES)

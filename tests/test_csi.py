@@ -1,6 +1,7 @@
 """zenith-csi, called through its socket as the kubelet does."""
 
 import os
+import shutil
 import signal
 import subprocess
 
@@ -43,6 +44,28 @@ def test_volumes_keep_their_revisions_across_a_publish_and_restarts(cluster, plu
     assert [*map(plugin.read_file, [*volumes, "later"])] == ["two", "one", "one", "three"]
     assert plugin.publish("numbered", revision="2").startswith("ALREADY_EXISTS")
     assert os.statvfs(plugin.directory / "later").f_flag & os.ST_RDONLY
+
+
+def test_set_id_program_gains_nothing_after_a_runtime_has_cleared_nosuid(cluster, plugin, tmp_path):
+    mount = cluster.mounts[0]
+    (tmp_path / "source").mkdir()
+    for name in ("cached", "later"):
+        os.chmod(shutil.copy("/usr/bin/id", tmp_path / "source" / name), 0o6755)
+    cluster.publish(tmp_path / "source", "bin")
+    wait_until(lambda: mount.get_status()["job_revision"] == 3)
+    assert (mount.path / ".zenith/revisions/3/bin/cached").stat().st_mode == 0o106755
+    assert plugin.publish("volume") == "OK"
+
+    def run_as_user(name):
+        script = f"""
+            mount --rbind {plugin.directory}/volume /mnt; mount -o remount,bind,ro,suid /mnt
+            exec setpriv --reuid 4100 --regid 4100 --clear-groups /mnt/bin/{name}
+        """
+        return subprocess.check_output(["unshare", "--mount", "sh", "-ec", script], text=True)
+
+    assert run_as_user("cached") == "uid=4100 gid=4100 groups=4100\n"
+    run_zenith("reload", mount.path)
+    assert run_as_user("later") == "uid=4100 gid=4100 groups=4100\n"
 
 
 def test_plugin_that_ends_after_its_successor_has_started_leaves_the_socket(plugin):

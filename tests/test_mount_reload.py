@@ -144,7 +144,8 @@ def test_listing_and_inode_numbers_outlast_a_downgrade(tmp_path, old_binary):
             assert listed_names + [entry.name for entry in listing] == names
         os.rename(shutil.copy(ZENITH_BINARY, tmp_path / "staged"), mount.binary)
         run_zenith("reload", mount.path)
-        assert len({(mount.path / "directory" / name).stat().st_ino for name in names}) == len(names)
+        inode_numbers = {(mount.path / "directory" / name).stat().st_ino for name in names}
+        assert len(inode_numbers) == len(names)
         assert (mount.path / "directory" / names[0]).stat().st_ino == inode_number
 
 

@@ -21,7 +21,7 @@ namespace fs = std::filesystem;
 
 struct VolumeSource {
   std::string repository;
-  nlohmann::json pin_request = {{"command", "pin"}};  // See control_message.h.
+  nlohmann::json pin_request = {{"command", "pin"}, {"volume", true}};  // See control_message.h.
 };
 
 StatusOr<VolumeSource> ParseAttributes(const std::map<std::string, std::string>& attributes) {

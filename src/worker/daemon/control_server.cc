@@ -151,6 +151,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
     return nlohmann::json{{"count", count}};
   }
   if (name == "pin") {
+    if (command.contains("volume") && caller.uid == 0) context_.attributes().HideSetIdBits();
     context_.jobs().RecordSchedulerJobId(caller.pid, caller.uid, GetStringField(command, "job_id"));
     return PinRevision(command, node, caller.uid);
   }

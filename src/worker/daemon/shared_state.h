@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 
@@ -23,13 +24,14 @@ struct SharedState {
   uint64_t device_number;  // The st_dev of the mount.
   uint64_t restart_count;  // Daemons that replaced another.
   uint64_t failed_reload_count;
-  bool has_started;                    // A daemon has served the mount.
-  std::array<char, 2048> start_error;  // Why the last daemon did not start; NUL-terminated.
-  uint8_t reload_marker;               // See TryBeginReload.
-  bool omits_live_tree;                // Fixed by the first daemon.
-  bool checks_callers;                 // See LiveTreeGuard.
-  uint32_t variant_digest;             // Of the VariantLinks that the kernel has cached.
-  SignerHistory signers;               // Version 0.3.0 and older leave it unchanged.
+  bool has_started;                     // A daemon has served the mount.
+  std::array<char, 2048> start_error;   // Why the last daemon did not start; NUL-terminated.
+  uint8_t reload_marker;                // See TryBeginReload.
+  bool omits_live_tree;                 // Fixed by the first daemon.
+  bool checks_callers;                  // See LiveTreeGuard.
+  uint32_t variant_digest;              // Of the VariantLinks that the kernel has cached.
+  SignerHistory signers;                // Version 0.3.0 and older leave it unchanged.
+  std::atomic<bool> hides_set_id_bits;  // See AttributeEncoder.
   JournalStorage journal;
   SharedTrustRecord trust_record;  // Unused journal slots in version 0.3.0 and older.
   NodeStorage nodes;

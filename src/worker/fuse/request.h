@@ -46,6 +46,10 @@ class Request {
   fuse_in_header header_;
 };
 
+// `zenith prefetch` opens files with these. O_APPEND means nothing to a reader, and so tells its
+// reads from the direct I/O of a job.
+inline constexpr int kCacheWarmingOpenFlags = O_DIRECT | O_APPEND;
+
 // True if no program waits for the outcome of `read` itself, unless the kernel caches FUSE files in
 // units of several pages. A READ of one page may be read-ahead too.
 inline bool IsReadAhead(const fuse_read_in& read) {

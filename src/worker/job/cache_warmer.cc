@@ -9,6 +9,7 @@
 #include "base/first_error.h"
 #include "base/mutex.h"
 #include "base/recent_map.h"
+#include "worker/fuse/request.h"
 
 namespace zenith {
 namespace {
@@ -18,7 +19,7 @@ constexpr ptrdiff_t kMaxPacksInFlight = 256;
 // Returns the number of bytes read. A file that the caller may not read counts as empty. O_DIRECT
 // bypasses the page cache, which may hold data that the disk cache has evicted.
 StatusOr<uint64_t> ReadAndDiscard(const std::string& path, uint64_t offset, uint64_t size) {
-  const auto file = GetRealFileSystem().OpenDescriptor(path, O_RDONLY | O_DIRECT, 0);
+  const auto file = GetRealFileSystem().OpenDescriptor(path, O_RDONLY | kCacheWarmingOpenFlags, 0);
   if (absl::IsPermissionDenied(file.status())) return 0;
   ZENITH_RETURN_IF_ERROR(file.status());
   std::string buffer(std::min(size, kMiB), '\0');

@@ -35,8 +35,9 @@ uint32_t AttributeEncoder::IdMap::MapId(uint32_t id) const {
   return own_id_;
 }
 
-AttributeEncoder::AttributeEncoder()
-    : user_ids_("/proc/self/uid_map", GetMountOwner().user_id),
+AttributeEncoder::AttributeEncoder(std::atomic<bool>* hides_set_id_bits)
+    : hides_set_id_bits_(*hides_set_id_bits),
+      user_ids_("/proc/self/uid_map", GetMountOwner().user_id),
       group_ids_("/proc/self/gid_map", GetMountOwner().group_id) {}
 
 fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, uint64_t inode_number,
@@ -52,6 +53,14 @@ fuse_attr_out AttributeEncoder::EncodeAttributes(const Entry& entry, uint64_t in
       static_cast<uint64_t>(entry.mtime.seconds);
   attributes.atimensec = attributes.mtimensec = attributes.ctimensec = entry.mtime.nanoseconds;
   attributes.mode = GetFileType(entry) | entry.mode;
+  if (constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
+      entry.is_file() && (entry.mode & kSetIdBits) != 0) {
+    if (hides_set_id_bits_) {
+      attributes.mode &= ~kSetIdBits;
+    } else {
+      reply.attr_valid = 0;
+    }
+  }
   // For a directory, 1 tells `find` that the number of subdirectories is unknown.
   const std::optional<HardLink>& link = entry.GetMetadata().hard_link;
   attributes.nlink = link ? link->name_count : 1;
@@ -67,8 +76,10 @@ fuse_entry_out AttributeEncoder::EncodeEntry(const Entry& entry, const NodeKey& 
   reply.nodeid = result.id;
   reply.generation = static_cast<uint32_t>(key[1]);
   reply.entry_valid = GetTimeoutSeconds(result.may_cache_entry);
-  reply.attr_valid = GetTimeoutSeconds(result.may_cache_attributes);
-  reply.attr = EncodeAttributes(entry, result.inode_number, result.may_cache_attributes).attr;
+  const fuse_attr_out attributes =
+      EncodeAttributes(entry, result.inode_number, result.may_cache_attributes);
+  reply.attr_valid = attributes.attr_valid;
+  reply.attr = attributes.attr;
   return reply;
 }
 

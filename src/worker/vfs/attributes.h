@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,18 @@
 
 namespace zenith {
 
-// Converts entries to the kernel's structures. Immutable.
+// Converts entries to the kernel's structures. Thread-safe.
 //
 // Owners are shown as published where the mount's user namespace can represent them. Otherwise the
 // mounting user owns the entry.
+//
+// A container runtime clears nosuid on a pod's volume. So once a mount serves volumes, its files
+// have no set-user-ID and set-group-ID bits. The kernel never caches attributes that have them.
 class AttributeEncoder {
  public:
-  AttributeEncoder();
+  explicit AttributeEncoder(std::atomic<bool>* hides_set_id_bits);
+
+  void HideSetIdBits() const { hides_set_id_bits_ = true; }
 
   fuse_attr_out EncodeAttributes(const Entry& entry, uint64_t inode_number, bool may_cache) const;
   fuse_entry_out EncodeEntry(const Entry& entry, const NodeKey& key,
@@ -35,6 +41,7 @@ class AttributeEncoder {
     std::vector<std::pair<uint64_t, uint64_t>> ranges_;  // First and one past the last.
   };
 
+  std::atomic<bool>& hides_set_id_bits_;
   IdMap user_ids_;
   IdMap group_ids_;
 };

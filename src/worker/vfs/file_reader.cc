@@ -127,7 +127,9 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
   }
   // `zenith prefetch` reads with O_DIRECT, and relies on the disk cache afterwards.
   if (read.is_direct) {
-    context.direct_read_bytes() += read.length;
+    if ((request.GetArgument<fuse_read_in>().flags & kCacheWarmingOpenFlags) ==
+        kCacheWarmingOpenFlags)
+      ++context.warming_read_count();
     ZENITH_ASSIGN_OR_RETURN(const bool is_stored,
                             context.client().TryStoreBlocks(read, call.loads()));
     if (!is_stored) return call.DelayNextAttempt(vfs_tuning::kCacheWriteRetryDelay);

@@ -19,12 +19,14 @@ class MountContext {
  public:
   // `nodes`, `first_revision` and `max_inode_count` are for the InodeTable.
   MountContext(Client* client, VariantLinks variants, Channel channel, NodeStorage* nodes,
-               const Revision& first_revision, size_t max_inode_count, bool serves_attributes)
+               const Revision& first_revision, size_t max_inode_count, bool serves_attributes,
+               std::atomic<bool>* hides_set_id_bits)
       : client_(*client),
         serves_attributes_(serves_attributes),
         variants_(std::move(variants)),
         channel_(channel),
-        table_(nodes, first_revision, max_inode_count) {}
+        table_(nodes, first_revision, max_inode_count),
+        attributes_(hides_set_id_bits) {}
 
   // The views expand variant symlinks.
   TreeView GetTreeView(const TreeReader& reader, const Revision& revision, bool is_live) const {
@@ -64,6 +66,7 @@ class MountContext {
     return attributes_.EncodeEntry(entry, key, result);
   }
 
+  const AttributeEncoder& attributes() const { return attributes_; }
   Client& client() const { return client_; }
   bool serves_attributes() const { return serves_attributes_; }
   const VariantLinks& variants() const { return variants_; }
@@ -75,8 +78,8 @@ class MountContext {
   Preloader& preloader() { return preloader_; }
   ReadAheadFilter& read_ahead_filter() { return read_ahead_filter_; }
   ListingPreloader& listing_preloader() { return listing_preloader_; }
-  // The total size of all attempts at reads with O_DIRECT.
-  std::atomic<uint64_t>& direct_read_bytes() { return direct_read_bytes_; }
+  // Counts the attempts at reads with kCacheWarmingOpenFlags.
+  std::atomic<uint64_t>& warming_read_count() { return warming_read_count_; }
 
  private:
   Client& client_;
@@ -90,7 +93,7 @@ class MountContext {
   ReadAheadFilter read_ahead_filter_{&preloader_};
   ListingPreloader listing_preloader_{&preloader_};
   NegativeCache negatives_{&table_, &channel_, GetKernelRelease()};
-  std::atomic<uint64_t> direct_read_bytes_ = 0;
+  std::atomic<uint64_t> warming_read_count_ = 0;
 };
 
 // The result refers to the path of `node`.

@@ -9,8 +9,6 @@ namespace {
 constexpr uint64_t kRoundsPerTurnover = 8;
 // Bounds the writes for a set of used files that nearly fills the cache.
 constexpr uint64_t kMaxRenewedBytesPerNewByte = 2;
-// A health check reads with O_DIRECT too, but less than this fraction of the capacity per round.
-constexpr uint64_t kCapacityPerDirectByte = 64;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ Status UsedFileRenewer::BeginRound(const StatusOr<FileDescriptor>& mount_root,
       GetCounter("zenith_mount_renewal_watches_total",
                  "Watches whose file's next use renews its cached blocks.");
   round_start_bytes_ = context_.client().GetDiskCacheUsage().written_bytes;
-  round_start_direct_bytes_ = context_.direct_read_bytes();
+  round_start_warming_count_ = context_.warming_read_count();
   ZENITH_ASSIGN_OR_RETURN(const size_t count,
                           watches_.AddWatches(mount_root, std::move(files), holder_pid));
   watch_count.Increment(static_cast<double>(count));
@@ -49,8 +47,7 @@ Status UsedFileRenewer::BeginRound(const StatusOr<FileDescriptor>& mount_root,
 }
 
 bool UsedFileRenewer::IsCacheBeingWarmed() const {
-  return context_.direct_read_bytes() - round_start_direct_bytes_ >
-         context_.client().GetDiskCacheUsage().capacity_bytes / kCapacityPerDirectByte;
+  return context_.warming_read_count() != round_start_warming_count_;
 }
 
 uint64_t UsedFileRenewer::RenewFile(const NodeKey& key, uint64_t max_bytes) const {

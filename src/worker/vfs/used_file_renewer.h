@@ -34,7 +34,7 @@ class UsedFileRenewer {
 
   MountContext& context_;
   std::atomic<uint64_t> round_start_bytes_ = 0;  // Of DiskCacheUsage::written_bytes.
-  uint64_t round_start_direct_bytes_ = 0;        // Of MountContext::direct_read_bytes.
+  uint64_t round_start_warming_count_ = 0;       // Of MountContext::warming_read_count.
   UseWatches watches_;
 };
 
