@@ -23,4 +23,5 @@ A throwaway key, as in a test fixture, must be excluded or compressed too.
 
 ## Tests
 
-`test_private_key_is_refused_under_any_name` in tests/test_publish.py.
+`test_private_key_is_refused_under_any_name` in tests/test_publish.py. `RefusesAnUnlistedPrivateKeyButNotItsLabel` in
+src/publish/publisher_test.cc replaces `AcceptsThePrivateKeyOfAnotherRepository`, whose key cannot be told from a replica key.

@@ -184,16 +184,23 @@ StatusOr<std::map<std::string, uint64_t>> RevisionIndex::ListTags() const {
   return tags;
 }
 
-StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
-                                                 uint64_t last_revision) const {
+StatusOr<TagOwner> RevisionIndex::GetTagOwner(const std::string& name,
+                                              uint64_t last_revision) const {
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, GetTag(name));
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, FindEntry({kTagOwnersDirectory, name}));
   // An origin of an earlier release moves a tag without updating `link`.
   const std::string prefix = fmt::format("{},", revision);
   if (link != nullptr && link->symlink_target.starts_with(prefix)) {
-    return PercentDecode(link->symlink_target.substr(prefix.size())).value_or("");
+    TagOwner owner{PercentDecode(link->symlink_target.substr(prefix.size())).value_or(""),
+                   link->uid};
+    if (owner.key_list_number > 0) return owner;
+    // An origin of 0.5.0 stored only the name.
+    ZENITH_ASSIGN_OR_RETURN(const TagHistory history, GetTagHistory(name));
+    ZENITH_ASSIGN_OR_RETURN(const auto record, FindRevision(history.changed_by));
+    if (record && record->publisher == owner.name) owner.key_list_number = record->key_list_number;
+    return owner;
   }
-  std::string owner;
+  TagOwner owner;
   const auto visit = [&](const Entry& entry) -> Status {
     ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, ParseRevisionEntry(*reader_, entry));
     if (record.revision > last_revision) return OkStatus();
@@ -201,7 +208,7 @@ StatusOr<std::string> RevisionIndex::GetTagOwner(const std::string& name,
     for (const RecordedOperation& operation : log.operations) {
       if (operation.type == Operation::Type::kSetTag && operation.tag == name &&
           operation.number.value_or(record.revision) == revision) {
-        owner = record.publisher;
+        owner = {record.publisher, record.key_list_number};
       }
     }
     return OkStatus();
@@ -366,9 +373,11 @@ Status RevisionIndex::SetTag(const ObjectWriter& writer, const std::string& name
 }
 
 Status RevisionIndex::SetTagOwner(const ObjectWriter& writer, const std::string& name,
-                                  std::string_view owner) {
+                                  const TagOwner& owner) {
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, GetTag(name));
-  const Entry link = MakeSymlinkEntry(name, fmt::format("{},{}", revision, PercentEncode(owner)));
+  Entry link = MakeSymlinkEntry(name, fmt::format("{},{}", revision, PercentEncode(owner.name)));
+  // An origin of 0.5.0 would take a further field of the target for a part of the name.
+  link.uid = static_cast<uint32_t>(owner.key_list_number);
   ZENITH_ASSIGN_OR_RETURN(
       root_,
       TreeEditor(*reader_, writer, {}).Put(root_, TreePath{kTagOwnersDirectory, name}, link));

@@ -56,6 +56,12 @@ struct TagHistory {
   }
 };
 
+// The publisher that set a tag last.
+struct TagOwner {
+  std::string name;              // Empty if it is unknown.
+  uint64_t key_list_number = 0;  // The list in which it had that name, or 0 if that is unknown.
+};
+
 // A tag name is a valid file name without control characters that is not a number.
 Status ValidateTagName(std::string_view name);
 
@@ -76,9 +82,9 @@ class RevisionIndex {
   StatusOr<std::vector<RevisionRecord>> ListRevisions(uint64_t max_count = UINT64_MAX) const;
   StatusOr<std::optional<uint64_t>> FindTag(std::string_view name) const;
   StatusOr<std::map<std::string, uint64_t>> ListTags() const;
-  // Returns the publisher that set the existing tag `name` last, or "" if that is unknown. Earlier
+  // Returns the owner of the existing tag `name`. Earlier
   // releases stored no owner, so the records up to `last_revision` stand in for an absent one.
-  StatusOr<std::string> GetTagOwner(const std::string& name, uint64_t last_revision) const;
+  StatusOr<TagOwner> GetTagOwner(const std::string& name, uint64_t last_revision) const;
   // The history of a removed tag lasts until the revision that removed it expires.
   StatusOr<TagHistory> GetTagHistory(const std::string& name) const;
   // Returns the publish id of the latest change of the tag `name`, or "" if that is unknown.
@@ -101,7 +107,7 @@ class RevisionIndex {
   // Creates or moves a tag. Returns kNotFound if `revision` is not retained.
   Status SetTag(const ObjectWriter& writer, const std::string& name, uint64_t revision);
   // Holds until the existing tag `name` is moved or removed.
-  Status SetTagOwner(const ObjectWriter& writer, const std::string& name, std::string_view owner);
+  Status SetTagOwner(const ObjectWriter& writer, const std::string& name, const TagOwner& owner);
   Status SetTagHistory(const ObjectWriter& writer, const std::string& name,
                        const TagHistory& history);
   // Returns kNotFound if there is no such tag.

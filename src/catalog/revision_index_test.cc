@@ -88,11 +88,11 @@ TEST_F(RevisionIndexTest, TagOfAnEarlierReleaseBelongsToThePublisherInTheLog) {
     ASSERT_OK(index_.AddRevision(writer_, record));
   }
   ASSERT_OK(index_.SetTag(writer_, "moved", 0));
-  ASSERT_OK(index_.SetTagOwner(writer_, "moved", "outdated"));
+  ASSERT_OK(index_.SetTagOwner(writer_, "moved", {"outdated"}));
   for (const auto& [name, owner] : {std::pair("own", "alice"), std::pair("b", "bob"),
                                     std::pair("moved", "bob"), std::pair("expired", "")}) {
     ASSERT_OK(index_.SetTag(writer_, name, 1));
-    EXPECT_EQ(*index_.GetTagOwner(name, /*last_revision=*/4), owner) << name;
+    EXPECT_EQ(index_.GetTagOwner(name, /*last_revision=*/4)->name, owner) << name;
   }
 }
 

@@ -133,7 +133,7 @@ class RevisionBuilder {
     if (operation.type == Type::kExpireRevisions) {
       return ExpireRevisions(operation.expired_revisions);
     }
-    return ApplyTagOperation(index_, writer_, head_.manifest.revision, request_, operation);
+    return ApplyTagOperation(index_, loader_, writer_, head_, request_, operation);
   }
 
   Status SetFormatVersion(uint64_t version) {

@@ -36,26 +36,40 @@ Status CheckForConflict(const RevisionRequest& request, const std::string& tag,
       changed_by);
 }
 
+// A publisher keeps its tags if it is renamed or gets another key.
+StatusOr<bool> IsTagOwner(const ObjectLoader& loader, const RepositoryHead& head,
+                          const Principal& principal, const TagOwner& owner) {
+  const auto& publishers = head.key_list.publisher_keys;
+  const auto publisher = std::ranges::find(publishers, principal.name, &PublisherKey::name);
+  if (owner.key_list_number == 0 || publisher == publishers.end())
+    return owner.name == principal.name;
+  return HadPublisherName(loader, head.manifest.key_list, publisher->key, owner.name,
+                          owner.key_list_number);
+}
+
 // Tags share one namespace, so a publisher with a path prefix may move or remove only those that it
 // set last. Returns the tag's owner after `operation`.
-StatusOr<std::string> AuthorizeChange(const RevisionIndex& index, uint64_t head_revision,
-                                      const Principal& principal, const Operation& operation,
-                                      const TagChange& change) {
-  if (!change.old_revision || (operation.overwrite && principal.OwnsWholeTree())) {
-    return principal.name;
-  }
-  ZENITH_ASSIGN_OR_RETURN(std::string owner, index.GetTagOwner(operation.tag, head_revision));
+StatusOr<TagOwner> AuthorizeChange(const RevisionIndex& index, const ObjectLoader& loader,
+                                   const RepositoryHead& head, const Principal& principal,
+                                   const Operation& operation, const TagChange& change) {
+  TagOwner requester{principal.name, head.key_list.number};
+  if (!change.old_revision || (operation.overwrite && principal.OwnsWholeTree())) return requester;
+  ZENITH_ASSIGN_OR_RETURN(TagOwner owner, index.GetTagOwner(operation.tag, head.manifest.revision));
   if (change.old_revision == operation.revision && !change.changes_expiry) return owner;
   if (!operation.overwrite && !change.postpones_expiry) {
     return AlreadyExistsError("tag {} already names revision {}; --move-tag {}",
                               Quote(operation.tag), *change.old_revision,
                               change.changes_expiry ? "changes its expiry" : "moves it");
   }
-  if (owner == principal.name || principal.OwnsWholeTree()) return owner;
+  if (principal.OwnsWholeTree()) return owner;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_owner, IsTagOwner(loader, head, principal, owner));
+  if (is_owner) return requester;
   return PermissionDeniedError(
       "publisher {} may not change tag {}, which {} has set; that needs the prefix /",
       Quote(principal.name), Quote(operation.tag),
-      owner.empty() ? "an unknown publisher" : Quote(owner));
+      owner.name.empty()             ? "an unknown publisher"
+      : owner.name == principal.name ? "an earlier publisher of that name"
+                                     : Quote(owner.name));
 }
 
 // To a mount that follows it, a tag that is removed and created on an older revision moves back
@@ -76,7 +90,8 @@ Status CheckDirection(const Operation& operation, const TagChange& change) {
 
 }  // namespace
 
-Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint64_t head_revision,
+Status ApplyTagOperation(RevisionIndex& index, const ObjectLoader& loader,
+                         const ObjectWriter& writer, const RepositoryHead& head,
                          const RevisionRequest& request, const Operation& operation) {
   const std::string& tag = operation.tag;
   ZENITH_RETURN_IF_ERROR(ValidateTagName(tag));
@@ -92,8 +107,8 @@ Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint6
   CompareExpiries(expiry_ms, change);
   ZENITH_RETURN_IF_ERROR(CheckForConflict(request, tag, change));
   ZENITH_ASSIGN_OR_RETURN(
-      const std::string owner,
-      AuthorizeChange(index, head_revision, request.principal, operation, change));
+      const TagOwner owner,
+      AuthorizeChange(index, loader, head, request.principal, operation, change));
   if (change.new_revision) ZENITH_RETURN_IF_ERROR(index.GetRevision(*change.new_revision).status());
   ZENITH_RETURN_IF_ERROR(CheckDirection(operation, change));
 

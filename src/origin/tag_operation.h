@@ -9,7 +9,8 @@ namespace zenith {
 // record of the new revision. Returns kAborted if the tag has changed after
 // `request.start_revision`, and kFailedPrecondition for a backward move without
 // `operation.may_move_back`.
-Status ApplyTagOperation(RevisionIndex& index, const ObjectWriter& writer, uint64_t head_revision,
+Status ApplyTagOperation(RevisionIndex& index, const ObjectLoader& loader,
+                         const ObjectWriter& writer, const RepositoryHead& head,
                          const RevisionRequest& request, const Operation& operation);
 
 }  // namespace zenith

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "publish/chunker.h"
 #include "publish/deltas/batch_matches.h"
+#include "publish/private_key_detector.h"
 
 namespace zenith {
 namespace {
@@ -50,8 +51,7 @@ Status BatchReader::ReadBatch(Batch& batch) const {
 
 Status BatchReader::ReadItems(Batch& batch) const {
   HashChainLink* hash_chain = batch.hash_chain ? &*batch.hash_chain : nullptr;
-  batch.buffer = std::make_unique_for_overwrite<char[]>(batch.content_bytes +
-                                                        PrivateKeyDetector::kKeyTextBytes);
+  batch.buffer = std::make_unique_for_overwrite<char[]>(batch.content_bytes + kKeyTextBytes);
   char* position = batch.buffer.get();
   for (BatchItem& item : batch.items) {
     if (item.source.content == nullptr) continue;
@@ -69,10 +69,9 @@ Status BatchReader::ReadItems(Batch& batch) const {
 Status BatchReader::ReadSegment(BatchItem& item, char* buffer, HashChainLink* hash_chain) const {
   if (item.source.prepared_pieces != nullptr) return ReadPreparedSegment(item, buffer);
   Entry& entry = item.source.entry;
-  const size_t read_bytes =
-      std::min(entry.size - item.offset, item.length + PrivateKeyDetector::kKeyTextBytes);
+  const size_t read_bytes = std::min(entry.size - item.offset, item.length + kKeyTextBytes);
   ZENITH_RETURN_IF_ERROR(item.source.content->Read(item.offset, {buffer, read_bytes}));
-  ZENITH_RETURN_IF_ERROR(key_detector_.CheckContent({buffer, read_bytes}, *item.source.content));
+  ZENITH_RETURN_IF_ERROR(CheckForPrivateKey({buffer, read_bytes}, *item.source.content));
   const std::string_view segment(buffer, item.length);
   size_t offset = 0;
   for (const Chunk& chunk : SplitIntoChunks(segment, chunk_bytes_)) {

@@ -6,7 +6,6 @@
 #include "publish/batch.h"
 #include "publish/deltas/delta_finder.h"
 #include "publish/origin_client.h"
-#include "publish/private_key_detector.h"
 
 namespace zenith {
 
@@ -14,11 +13,10 @@ namespace zenith {
 // copies and their matches. Thread-safe. The arguments must outlive it.
 class BatchReader {
  public:
-  BatchReader(OriginClient& origin, const TreeReader& base_reader,
-              const PrivateKeyDetector& key_detector, DeltaFinder& delta_finder, size_t chunk_bytes)
+  BatchReader(OriginClient& origin, const TreeReader& base_reader, DeltaFinder& delta_finder,
+              size_t chunk_bytes)
       : origin_(origin),
         base_reader_(base_reader),
-        key_detector_(key_detector),
         delta_finder_(delta_finder),
         chunk_bytes_(std::bit_floor(chunk_bytes)) {}
 
@@ -28,7 +26,7 @@ class BatchReader {
 
  private:
   Status ReadItems(Batch& batch) const;
-  // `buffer` holds the segment and PrivateKeyDetector::kKeyTextBytes more.
+  // `buffer` holds the segment and kKeyTextBytes more.
   Status ReadSegment(BatchItem& item, char* buffer, HashChainLink* hash_chain) const;
   Status FindCopies(Batch& batch) const;
   // Marks the pieces that the published file at the same path has too.
@@ -38,7 +36,6 @@ class BatchReader {
 
   OriginClient& origin_;
   const TreeReader& base_reader_;
-  const PrivateKeyDetector& key_detector_;
   DeltaFinder& delta_finder_;
   // A power of two, because a purge searches for the edges of the chunks of each possible size.
   const size_t chunk_bytes_;

@@ -2,17 +2,9 @@
 
 #include <cstring>
 
-#include "format/key_list.h"
-
 namespace zenith {
 
-StatusOr<PrivateKeyDetector> PrivateKeyDetector::Load(const ObjectLoader& loader,
-                                                      const ObjectRef& key_list) {
-  ZENITH_ASSIGN_OR_RETURN(std::set<PublicKey> keys, ListCurrentAndFormerKeys(loader, key_list));
-  return PrivateKeyDetector(std::move(keys));
-}
-
-bool PrivateKeyDetector::ContainsPrivateKey(std::string_view content) const {
+bool ContainsPrivateKey(std::string_view content) {
   constexpr std::string_view kLabel = PrivateKey::kFileLabel;
   while (content.size() >= kKeyTextBytes) {
     // memmem skips ahead by the length of the label; string_view::find stops at every 'z'.
@@ -25,7 +17,7 @@ bool PrivateKeyDetector::ContainsPrivateKey(std::string_view content) const {
   return false;
 }
 
-Status PrivateKeyDetector::CheckContent(std::string_view content, const FileContent& file) const {
+Status CheckForPrivateKey(std::string_view content, const FileContent& file) {
   if (!ContainsPrivateKey(content)) return OkStatus();
   return InvalidArgumentError("{} contains a private key of Zenith; remove it",
                               Quote(file.GetPath()));

@@ -77,18 +77,15 @@ StatusOr<bool> AdmitUploads(const DraftStore& draft, const PublishOptions& optio
 // Turns each change into an operation, and uploads what that operation references.
 class ChangePreparer {
  public:
-  ChangePreparer(const DraftStore& draft, const PublishOptions& options,
-                 const PrivateKeyDetector& key_detector, ObjectUploader& uploader,
+  ChangePreparer(const DraftStore& draft, const PublishOptions& options, ObjectUploader& uploader,
                  PublishStats& stats)
       : draft_(draft),
         options_(options),
-        key_detector_(key_detector),
         uploader_(uploader),
         stats_(stats),
         base_reader_(draft.reader()),
         delta_finder_(draft.origin(), base_reader_, options.are_deltas_disabled),
-        batch_reader_(draft.origin(), base_reader_, key_detector, delta_finder_,
-                      options.layout.block_bytes),
+        batch_reader_(draft.origin(), base_reader_, delta_finder_, options.layout.block_bytes),
         exclude_patterns_(options.filter.exclude_patterns),
         start_packs_(draft, options, batch_reader_, delta_finder_, GetPackConsumer(), stats) {}
 
@@ -199,7 +196,6 @@ class ChangePreparer {
   SourceFilter MakeFilter(const PathChange& change, EntryPtr base) {
     SourceFilter filter{.options = options_.filter,
                         .reader = base_reader_,
-                        .key_detector = key_detector_,
                         .exclude_patterns = exclude_patterns_,
                         .hard_links = hard_links_[&change],
                         .format_version = draft_.origin().base_manifest().format_version,
@@ -343,7 +339,6 @@ class ChangePreparer {
 
   const DraftStore& draft_;
   const PublishOptions& options_;
-  const PrivateKeyDetector& key_detector_;
   ObjectUploader& uploader_;
   PublishStats& stats_;
   const TreeReader& base_reader_;
@@ -360,17 +355,13 @@ class ChangePreparer {
 StatusOr<CommitReply> PublishChanges(OriginClient& origin, const PublishOptions& options,
                                      PublishStats& stats) {
   ZENITH_RETURN_IF_ERROR(ValidatePublishOptions(options));
-  ZENITH_ASSIGN_OR_RETURN(
-      const PrivateKeyDetector key_detector,
-      PrivateKeyDetector::Load([&origin](const ObjectRef& ref) { return origin.GetObject(ref); },
-                               origin.base_manifest().key_list));
   DraftStore draft(origin);
   ReviewOptions review = options.review;
   ZENITH_ASSIGN_OR_RETURN(const bool admits_uploads, AdmitUploads(draft, options, review));
   ObjectUploader uploader(origin, options.dry_run || !admits_uploads, stats);
   ZENITH_ASSIGN_OR_RETURN(
       std::vector<Operation> operations,
-      ChangePreparer(draft, options, key_detector, uploader, stats).PrepareChanges(review.guard));
+      ChangePreparer(draft, options, uploader, stats).PrepareChanges(review.guard));
   for (const std::string& tag : options.removed_tags)
     operations.push_back(Operation::MakeRemoveTag(tag));
   for (const std::string& tag : options.tags) {

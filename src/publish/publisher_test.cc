@@ -159,9 +159,11 @@ TEST_F(PublisherTest, NeverUploadsAPrivateKeyEvenAcrossASegmentBoundary) {
   EXPECT_EQ(origin_.objects().stored_bytes(), stored_bytes);
 }
 
-TEST_F(PublisherTest, AcceptsThePrivateKeyOfAnotherRepository) {
-  ASSERT_OK(PrivateKey::Generate().Save(source_.GetPath("root.key")));
+TEST_F(PublisherTest, RefusesAnUnlistedPrivateKeyButNotItsLabel) {
+  ASSERT_OK(PrivateKey::Generate().Save(source_.GetPath("replica.key")));
   options_.filter.keeps_modes = true;
+  EXPECT_THAT(Publish("a"), HasError(StatusCode::kInvalidArgument, "contains a private key"));
+  WriteFile("replica.key", std::string(PrivateKey::kFileLabel) + " " + std::string(64, 'x'));
   EXPECT_OK(Publish("a"));
 }
 

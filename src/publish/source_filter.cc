@@ -8,6 +8,7 @@
 #include "base/first_error.h"
 #include "base/thread_pool.h"
 #include "publish/modes.h"
+#include "publish/private_key_detector.h"
 #include "publish/tuning.h"
 
 namespace zenith {
@@ -289,7 +290,7 @@ class FilteredSource : public Source {
           Quote(GetPath()), size, kMaxAttributeBytes);
     }
     for (const auto& [name, value] : attributes) {
-      if (!filter_.key_detector.ContainsPrivateKey(value)) continue;
+      if (!ContainsPrivateKey(value)) continue;
       return InvalidArgumentError("attribute {} of {} contains a private key of Zenith; remove it",
                                   Quote(name), Quote(GetPath()));
     }
@@ -377,7 +378,7 @@ class FilteredSource : public Source {
     }
     std::string content(entry.size, '\0');
     if (!item.content->Read(0, content).ok()) return OkStatus();
-    return filter_.key_detector.CheckContent(content, *item.content);
+    return CheckForPrivateKey(content, *item.content);
   }
 
   const std::unique_ptr<Source> subtree_;  // Null unless this object owns source_.

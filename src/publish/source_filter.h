@@ -11,7 +11,6 @@
 #include "catalog/tree_reader.h"
 #include "publish/exclude_patterns.h"
 #include "publish/hard_link_table.h"
-#include "publish/private_key_detector.h"
 #include "publish/publish_stats.h"
 #include "publish/review/guard_rules.h"
 #include "publish/source.h"
@@ -34,7 +33,6 @@ struct FilterOptions {
 struct SourceFilter {
   const FilterOptions& options;
   const TreeReader& reader;
-  const PrivateKeyDetector& key_detector;
   ExcludePatterns& exclude_patterns;
   HardLinkTable& hard_links;  // CheckSource fills it.
   uint64_t format_version = 1;
