@@ -5,7 +5,7 @@ import os
 import pytest
 
 from test_automount_pinning import assert_entry_survives_restart
-from test_htcondor import node, start_htcondor  # noqa: F401
+from test_htcondor import node, run_transfer_jobs, start_htcondor  # noqa: F401
 from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
 
 REASON = "listed in docs/known-issues.md"
@@ -45,3 +45,10 @@ def test_htcondor_job_is_pinned_with_a_later_startd_starter(node):  # noqa: F811
     start_htcondor(node, "STARTD.STARTER = /usr/sbin/condor_starter\n")
     node.run("$AS_USER condor_submit executable=job output=job.out log=job.log /dev/null -queue 1")
     assert node.run("condor_wait job.log >/dev/null; cat job.out") == "wrapped revision"
+
+
+def test_htcondor_job_gets_no_file_that_a_later_revision_has_added(node):  # noqa: F811
+    node.cluster.publish({"file": "one\n", "site": None, "added": "added\n"}, "/app")
+    jobs = {"content": "transfer_input_files=/mnt/sw/app/\narguments=added"}
+    output = run_transfer_jobs(node, jobs, starter_revision=1)["content"]
+    assert output != "wrapped added"
