@@ -76,6 +76,14 @@ def test_purge_continues_only_with_the_same_content(app_cluster, path, expected_
     assert ("settings" in listing) == (path == "app")
 
 
+@pytest.mark.parametrize("old_binary", ["0.5.0"], indirect=True)
+def test_released_successor_does_not_confirm_an_outdated_result(app_cluster, old_binary):
+    app_cluster.origin.binary = old_binary
+    handler = replace_origin(app_cluster, {"tool": "2"}, "faulty")
+    run_around(app_cluster, CONFIRM_REQUEST_TYPE, handler, "rm", "faulty", "--allow=missing-path",
+               expected_exit_code=EXIT_CONFLICT)
+
+
 def lose_unconfirmed_revisions(cluster):
     destroy_disk(cluster.origin)
     cluster.replicas[0].start()
@@ -114,16 +122,20 @@ def test_lost_purge_is_not_confirmed_by_a_later_one(cluster):
     assert read_file(cluster, "app/first") == "one"
 
 
-@pytest.mark.parametrize("name, content", [
-    ("Mon", None), ("Thu", {"tool": "4", "data": Path("../Mon/tool")}),
+@pytest.mark.parametrize("path, content", [
+    ("nightly/Mon", None),
+    ("nightly/Thu", {"tool": "4", "data": Path("../Mon/tool")}),
+    ("analysis", {"tool": "4", "data": Path("/sw/nightly/Mon/tool")}),
+    ("analysis", {"tool": "4", "data": Path("../nightly/$(BUILD:-Mon)/tool")}),
+    ("analysis", {"tool": "4", "data": Path("../nightly/$(BUILD)/tool")}),
 ])
-def test_expire_conflicts_with_a_publish_that_needs_its_entry(cluster, tmp_path, name, content):
-    """The first publish repeats the entry, and the second links to it."""
+def test_expire_conflicts_with_a_publish_that_needs_its_entry(cluster, tmp_path, path, content):
+    """The first publish repeats the entry, and the others link to it."""
     cluster.start_origin()
     source = write_tree(tmp_path / "source", {"tool": "1"})
     for day in ("Mon", "Tue", "Wed"):
         cluster.publish(source, f"nightly/{day}")
-    handler = run_before(lambda: cluster.publish(content or source, f"nightly/{name}"))
+    handler = run_before(lambda: cluster.publish(content or source, path))
     run_around(cluster, COMMIT_REQUEST_TYPE, handler, "expire", "nightly", "--keep-last=2",
                expected_exit_code=EXIT_CONFLICT)
     assert read_file(cluster, "nightly/Mon/tool") == "1"

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,7 +30,8 @@ class ConcurrentLinks {
  private:
   ObjectRef searched_root_;
   std::vector<TreePath> link_paths_;
-  uint64_t entry_count_ = 0;  // Of the differences so far.
+  std::set<TreePath> reduced_directories_;  // Those from which an operation removes an entry.
+  uint64_t entry_count_ = 0;                // Of the differences so far.
 };
 
 }  // namespace zenith

@@ -233,11 +233,15 @@ class HttpOriginClient final : public OriginClient {
   }
 
   StatusOr<bool> RequestConfirmation() {
-    const StatusOr<std::string> bytes = connection_->Call(RequestType::kConfirmStart, "", {},
-                                                          [this] { return CheckBaseIsCurrent(); });
+    const auto call = [this](RequestType type, std::string_view message) {
+      return connection_->Call(type, message, {}, [this] { return CheckBaseIsCurrent(); });
+    };
+    const StatusOr<std::string> bytes = call(RequestType::kConfirmStart, "");
     if (absl::IsInvalidArgument(bytes.status())) {
       // An origin up to 0.5.0 only lists its replicas' revisions.
       ZENITH_ASSIGN_OR_RETURN(const std::string status, GetServerStatus());
+      // Its refusal precedes the lookup of the session, so that status may be a successor's.
+      ZENITH_RETURN_IF_ERROR(call(RequestType::kQuery, EncodeMessage(QueryMessage())).status());
       return HasReplicaQuorum(status, base_manifest().revision);
     }
     ZENITH_RETURN_IF_ERROR(bytes.status());

@@ -29,6 +29,11 @@ constexpr uint64_t kMaxComparedCopyEntryCount = 256;
 // A smaller tree is searched under the commit lock, within about 40 ms.
 constexpr uint64_t kMinPresearchedEntryCount = 10'000;
 
+StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path) {
+  ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, LinkResolver(reader, root).ResolvePath(path));
+  return target >= LinkTarget::kFile;
+}
+
 // Returns the links of `top` that lead to no file if the repository holds only `top`, at `path`.
 StatusOr<std::vector<TreePath>> ListDependentLinks(const TreeReader& reader, const TreePath& path,
                                                    const Entry& top) {
@@ -339,11 +344,6 @@ class BrokenLinkFinder {
 std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
   return fmt::format("symlink {} with target {} would lead to no file of the repository",
                      Quote(FormatTreePath(path)), Quote(link.symlink_target));
-}
-
-StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path) {
-  ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, LinkResolver(reader, root).ResolvePath(path));
-  return target >= LinkTarget::kFile;
 }
 
 StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,

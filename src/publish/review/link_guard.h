@@ -24,8 +24,6 @@ enum class LinkSearch {
   kWholeChange,
 };
 
-// Whether `path` in `root` resolves to a file, or to a directory that holds one.
-StatusOr<bool> LeadsToFile(const TreeReader& reader, const EntryPtr& root, const TreePath& path);
 std::string DescribeBrokenLink(const TreePath& path, const Entry& link);
 
 // Returns a sentence about a link that leads to no file after `change`, the result of `operations`,
