@@ -1,7 +1,9 @@
 """Every way to start a job selects its revision by the same rules."""
 
 import re
+import signal
 import subprocess
+import time
 
 import pytest
 
@@ -133,6 +135,16 @@ def test_pilot_gets_the_current_tag_behind_squid(cluster, request, kind, tmp_pat
         assert start_pilot(f"--proxy http://127.0.0.1:{port}") == "one\n"
         move_tag_to_new_revision(cluster)
         assert start_pilot(f"--proxy http://127.0.0.1:{port}") == "second release\n"
+
+
+def test_pilot_with_a_record_waits_as_long_as_one_without(cluster, request):
+    start_pilot = prepare_pilot(request, "exec")
+    assert start_pilot() == "one\n"
+    move_tag_to_new_revision(cluster)
+    cluster.origin.send_signal(signal.SIGSTOP)
+    start_time = time.monotonic()
+    output = start_pilot()
+    assert "may have moved" in output and time.monotonic() - start_time >= 10
 
 
 @pytest.mark.parametrize("home", ["/mnt/shared", "/nonexistent"])

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.server
+import os
 import threading
 
 import pytest
@@ -70,11 +71,23 @@ def test_mount_without_another_route_is_unhealthy_until_its_proxy_works(cluster,
     wait_until(lambda: not mount.get_status()["problem"])
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces")
+def test_pilot_without_another_route_warns_of_its_recorded_revision(cluster):
+    cluster.start_origin()
+    proxy = cluster.start_proxy()
+    command = ["exec", cluster.origin.url, "--trust", cluster.trust_key, "--proxy", proxy.url,
+               "--cache", cluster.directory / "cache", "--at=/mnt", "--", "true"]
+    run_zenith(*command)
+    with replace_proxy(proxy, LOGIN_PAGE):
+        assert "revision 0 may not be the newest" in run_zenith(*command).stderr
+
+
 def test_mount_that_has_seen_a_lost_rotation_reports_that_it_adopts_nothing(cluster):
     _, _, revision = lose_rotation(cluster)
     mount = cluster.start_mount()
     wait_until(lambda: f"cannot adopt revision {revision}" in mount.get_status()["problem"])
-    assert "lost that key change" in run_zenith("switch", mount.path, expected_exit_code=None).stderr
+    switch = run_zenith("switch", mount.path, expected_exit_code=None)
+    assert "lost that key change" in switch.stderr
     urls = ",".join(replica.url for replica in cluster.replicas)
     wait_until(lambda: "may not be the newest" in run_zenith(
         "ls", urls, "/", "--trust", cluster.trust_key).stderr)

@@ -110,6 +110,23 @@ def test_each_repository_keeps_its_own_revision_and_tag_for_an_outage(clusters, 
         run_zenith("reload", mount.path)
 
 
+@pytest.mark.parametrize("second_index", [0, 1], ids=["same_repository", "other_repository"])
+def test_mounts_keep_separate_records_after_the_cache_is_emptied(
+        clusters, cache_directory, second_index):
+    for cluster in clusters[:2]:
+        cluster.publish({"file": "1"}, "app", "--tag=stable")
+        cluster.publish({"file": "2"}, "app")
+    first = start_mount(clusters[0], cache_directory, "--tag=stable")
+    second = start_mount(clusters[second_index], cache_directory, "--tag=stable")
+    second.stop()
+    cache_directory.rename(cache_directory.with_suffix(".old"))
+    second.start().stop()
+    clusters[0].run_publisher_command("tag", "stable", 2, "--move-tag")
+    first.wait_for_revision(2)
+    clusters[0].run_publisher_command("tag", "stable", 1, "--move-back")
+    assert second.start().get_revision() == 1
+
+
 def test_purge_in_one_repository_leaves_the_same_content_in_another(clusters, cache_directory):
     files = {"common": generate_content("common"), "kept": "kept"}
     for cluster in clusters[:2]:

@@ -570,7 +570,9 @@ def test_srun_that_pins_itself_keeps_its_environment_and_descriptors(nodes):
 
 @pytest.mark.parametrize("variables", ["", "SLURM_JOB_ID=1 SLURM_JOB_NODELIST=first,second"],
                          ids=["outside_job", "job_variables"])
-def test_attached_step_gets_the_revision_of_a_batch_script_on_the_second_node(nodes, variables):
+@pytest.mark.parametrize("is_interleaved", [False, True], ids=["alone", "interleaved"])
+def test_attached_step_gets_the_revision_of_a_batch_script_on_the_second_node(
+        nodes, variables, is_interleaved):
     login, first, second = nodes
     login.write_script("job", "echo $SLURMD_NODENAME; touch waiting; exec sleep infinity")
     login.run("""
@@ -580,6 +582,10 @@ def test_attached_step_gets_the_revision_of_a_batch_script_on_the_second_node(no
         $AS_USER sbatch -N2 --constraint 'first|second' --batch second --output job.out job
     """)
     publish_during_job(first, second)
+    if is_interleaved:
+        # Another srun has asked the first node, and has yet to ask the others.
+        login.run("SLURM_ZENITH_AUXILIARY_STEP=1 $AS_USER srun --jobid 1 --overlap "
+                  "-N1 -w first true")
     step = f"{variables} $AS_USER srun --jobid 1 --overlap {READ}"
     assert login.run(f"cat job.out; {step}") == "second one one"
 

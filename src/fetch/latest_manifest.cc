@@ -190,10 +190,12 @@ bool ManifestSearch::IsHealthyReplicaPending() const {
 }
 
 Status ManifestSearch::CheckCompleteness() const {
+  for (const auto& [replica, error] : rejections_) {
+    if (!initial_statuses_[replica].is_removed && !current_replicas_.contains(replica))
+      return error;
+  }
   for (const int replica : replicas_) {
     if (initial_statuses_[replica].is_removed || current_replicas_.contains(replica)) continue;
-    if (const auto rejection = rejections_.find(replica); rejection != rejections_.end())
-      return UnavailableError("{}", rejection->second);
     return UnavailableError("no current manifest arrived from {}",
                             fetcher_.sources().replica_url(replica));
   }

@@ -14,6 +14,9 @@ constexpr const char* kRecordDirectory = "/run/zenith-slurm/";
 
 std::string GetRecordPath(uint32_t job_id) { return kRecordDirectory + std::to_string(job_id); }
 std::string GetBatchMarkerPath(uint32_t job_id) { return GetRecordPath(job_id) + ".batch"; }
+std::string GetTentativeMarkerPath(uint32_t job_id) { return GetRecordPath(job_id) + ".tentative"; }
+
+bool CreateRecordDirectory() { return mkdir(kRecordDirectory, 0700) == 0 || errno == EEXIST; }
 
 }  // namespace
 
@@ -59,8 +62,18 @@ RecordSource GetNodeRecordSource(uint32_t job_id) {
 
 bool MarkBatchNode(uint32_t job_id) { return std::ofstream(GetBatchMarkerPath(job_id)).good(); }
 
+bool MarkTentative(uint32_t job_id) {
+  return CreateRecordDirectory() && std::ofstream(GetTentativeMarkerPath(job_id)).good();
+}
+
+bool IsTentative(uint32_t job_id) {
+  return access(GetTentativeMarkerPath(job_id).c_str(), F_OK) == 0;
+}
+
+void ClearTentative(uint32_t job_id) { unlink(GetTentativeMarkerPath(job_id).c_str()); }
+
 std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite) {
-  if (mkdir(kRecordDirectory, 0700) != 0 && errno != EEXIST) return std::nullopt;
+  if (!CreateRecordDirectory()) return std::nullopt;
   const std::string path = GetRecordPath(record.job_id);
   const std::string temporary_path = path + "." + std::to_string(getpid());
   const bool is_stored =
@@ -79,6 +92,7 @@ std::optional<PinRecord> LoadNodeRecord(uint32_t job_id) {
 }
 
 void RemoveNodeRecord(uint32_t job_id) {
+  ClearTentative(job_id);
   unlink(GetBatchMarkerPath(job_id).c_str());
   unlink(GetRecordPath(job_id).c_str());
 }

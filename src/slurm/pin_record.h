@@ -42,6 +42,11 @@ std::optional<uint64_t> FindPin(const Pins& pins, const std::vector<std::string>
 RecordSource GetNodeRecordSource(uint32_t job_id);
 // Notes that this node runs the job's batch script. Returns false with errno set.
 [[nodiscard]] bool MarkBatchNode(uint32_t job_id);
+// A record is tentative from its selection in an auxiliary step until a step of the job's own has
+// inherited one: another node may run the batch script. MarkTentative returns false with errno set.
+[[nodiscard]] bool MarkTentative(uint32_t job_id);
+bool IsTentative(uint32_t job_id);
+void ClearTentative(uint32_t job_id);
 // Stores `record` on this node unless its job has a record and `overwrite` is false. Returns the
 // stored record, or nullopt with errno set. Several processes may call this at once.
 std::optional<PinRecord> StoreNodeRecord(const PinRecord& record, bool overwrite);

@@ -191,14 +191,22 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
     if (IsAuxiliaryStep(spank)) return std::nullopt;  // Another node may have the record.
     return "the job's first node has not answered, and this node lacks the job's revisions";
   }
-  if (IsAuxiliaryStep(spank))
-    spank_setenv(spank, kRecordSourceVariable, std::to_string(static_cast<int>(source)).c_str(), 1);
+  if (IsAuxiliaryStep(spank)) {
+    if (source == RecordSource::kThisStep && !MarkTentative(step.job_id))
+      return DescribeErrno("cannot store the job's revisions");
+    // The srun of the earlier step may not have asked the other nodes yet, or may have been killed.
+    const bool is_tentative = source == RecordSource::kEarlierStep && IsTentative(step.job_id);
+    const RecordSource reported = is_tentative ? RecordSource::kThisStep : source;
+    spank_setenv(spank, kRecordSourceVariable, std::to_string(static_cast<int>(reported)).c_str(),
+                 1);
+  }
   const std::optional<PinRecord> record = UpdateRecord(spank, *table, node_pins);
   if (!record || (IsBatchStep(spank) && !MarkBatchNode(step.job_id)))
     return DescribeErrno("cannot store the job's revisions");
   if (spank_setenv(spank, kRecordVariable, FormatPinRecord(*record).c_str(), 1) != kSpankSuccess)
     return std::string("cannot set ") + kRecordVariable;
   if (IsAuxiliaryStep(spank)) return std::nullopt;  // It only prints the record.
+  if (GetInheritedRecord(spank)) ClearTentative(step.job_id);
 
   if (output.find("warning: ") != std::string::npos)
     step.warnings.push_back(output.substr(0, output.find("\n/")));

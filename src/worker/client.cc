@@ -102,8 +102,8 @@ class ClientImpl final : public Client {
     return finder_.FindTag(name, user_id);
   }
   std::string DescribeFirstTagUncertainty() const override {
-    if (options_.tag.empty() || options_.tag == kExportTag) return "";
-    return finder_.DescribeFirstTagUncertainty(tag_follower_.GetRevision());
+    return finder_.DescribeFirstUncertainty(options_.tag.empty() ? tracker_.GetRevision()
+                                                                 : tag_follower_.GetRevision());
   }
   bool IsOnline() const override { return tracker_.IsOnline(); }
   std::vector<Revision> ListLoggedRevisions() override {

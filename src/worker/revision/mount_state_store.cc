@@ -29,22 +29,36 @@ MountStateStore::MountStateStore(const ClientOptions& options, std::function<voi
       file_system_(MakeCacheFileSystem(options.cache_directory)),
       directories_(SelectRecordDirectories(*file_system_, options)) {}
 
+RecordDirectories MountStateStore::GetDirectories() const {
+  const MutexLock lock(mutex_);
+  return directories_;
+}
+
+void MountStateStore::RenewClaim() {
+  const std::string path = GetDirectories().claim_path;
+  if (path.empty() || !absl::IsNotFound(file_system_->GetFileInfo(path).status())) return;
+  RecordDirectories selected = SelectRecordDirectories(*file_system_, options_);
+  is_directory_durable_ = false;
+  const MutexLock lock(mutex_);
+  directories_ = std::move(selected);
+}
+
 TrustStore MountStateStore::OpenTrustStore(std::string directory) const {
   return {*file_system_, std::move(directory), options_.trusted_root};
 }
 
 std::string MountStateStore::GetFollowedDirectory(const Manifest& manifest) const {
-  return GetTagDirectory(directories_.mount, GetFollowedName(manifest, options_.tag));
+  return GetTagDirectory(GetDirectories().mount, GetFollowedName(manifest, options_.tag));
 }
 
 TrustStore MountStateStore::OpenTagRecord(std::string_view name) const {
-  return OpenTrustStore(GetTagDirectory(directories_.mount, name));
+  return OpenTrustStore(GetTagDirectory(GetDirectories().mount, name));
 }
 
 std::optional<VerifiedManifest> MountStateStore::LoadTagRecord(
     std::span<const std::string_view> names, const VerifiedManifest& adopted) const {
   std::optional<VerifiedManifest> record;
-  for (const std::string& directory : {directories_.mount, directories_.repository}) {
+  for (const std::string& directory : {GetDirectories().mount, GetDirectories().repository}) {
     for (const std::string_view name : names) {
       auto candidate =
           OpenTrustStore(GetTagDirectory(directory, name)).Load().value_or(std::nullopt);
@@ -78,11 +92,13 @@ Status MountStateStore::SaveRecord(RecordWriter& writer, const RecordWriter::Wri
 RecordWriter::Write MountStateStore::MakeManifestWrite(const VerifiedManifest& manifest,
                                                        bool has_cached_objects) {
   return [this, manifest, has_cached_objects] {
+    RenewClaim();
     // After a power loss, the record must still lead to what was cached.
     if (has_cached_objects && options_.tag.empty()) sync_objects_();
     ZENITH_RETURN_IF_ERROR(OpenTrustStore(GetTrustDirectory()).Save(manifest));
     if (is_directory_durable_) return OkStatus();
-    for (std::string path = directories_.mount; path.size() > options_.cache_directory.size();) {
+    for (std::string path = GetDirectories().mount;
+         path.size() > options_.cache_directory.size();) {
       path.resize(path.rfind('/'));
       ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(path));
     }
@@ -147,7 +163,7 @@ std::optional<VerifiedManifest> MountStateStore::InheritRecord(const VerifiedMan
                       record.manifest->manifest.revision);
   };
   for (const std::string& path :
-       ListOtherRecordDirectories(*file_system_, options_, directories_)) {
+       ListOtherRecordDirectories(*file_system_, options_, GetDirectories())) {
     const FollowedRecord other = LoadShownRevision(path);
     if (other.manifest == nullptr) continue;
     if (adopted != nullptr) {
@@ -176,6 +192,7 @@ Status MountStateStore::SaveManifest(const VerifiedManifest& manifest,
 }
 
 Status MountStateStore::RestoreManifest(const VerifiedManifest& adopted) {
+  RenewClaim();
   ZENITH_ASSIGN_OR_RETURN(const auto record, OpenTrustStore(GetTrustDirectory()).Load());
   if (record) return OkStatus();
   is_directory_durable_ = false;
@@ -232,14 +249,15 @@ Status MountStateStore::SaveFollowed(const FollowedRecord& record, bool has_cach
       record.number, *record.manifest, /*is_cache_optional=*/true);
 }
 
-Status MountStateStore::WriteFollowed(const FollowedRecord& record, bool has_cached_objects) const {
+Status MountStateStore::WriteFollowed(const FollowedRecord& record, bool has_cached_objects) {
+  RenewClaim();
   const std::string directory = GetFollowedDirectory(record.manifest->manifest);
   if (has_cached_objects) sync_objects_();
   ZENITH_RETURN_IF_ERROR(OpenTrustStore(directory).Save(*record.manifest));
   const std::string path = fmt::format("{}/{}", directory, record.number);
   ZENITH_RETURN_IF_ERROR(file_system_->OpenFile(path, OpenMode::kReadWrite).status());
   ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directory));
-  ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(directories_.mount));
+  ZENITH_RETURN_IF_ERROR(file_system_->SyncDirectory(GetDirectories().mount));
   RemoveNumbersBelow(directory, record.number).IgnoreError();
   return OkStatus();
 }

@@ -63,7 +63,7 @@ class MountStateStore {
   // `has_cached_objects` is false for the first revision.
   Status SaveFollowed(const FollowedRecord& record, bool has_cached_objects);
   // Like SaveFollowed, but only to the cache.
-  Status WriteFollowed(const FollowedRecord& record, bool has_cached_objects) const;
+  Status WriteFollowed(const FollowedRecord& record, bool has_cached_objects);
   StatusOr<uint64_t> LoadFollowedNumber(const Manifest& adopted) const;
 
   // Returns the highest number that any daemon of this mount has recorded with this tag.
@@ -84,12 +84,16 @@ class MountStateStore {
                                                 const VerifiedManifest& adopted) const;
   // For the records that are only hints: RevisionLog and PublishedReplicaStore.
   FileSystem& file_system() const { return *file_system_; }
-  std::string GetTrustDirectory() const { return directories_.mount + "/trust"; }
-  std::string GetLogDirectory() const { return directories_.repository + "/trust/revisions"; }
+  std::string GetTrustDirectory() const { return GetDirectories().mount + "/trust"; }
+  std::string GetLogDirectory() const { return GetDirectories().repository + "/trust/revisions"; }
   // Where the number that kExportTag or a tag has named is recorded.
   std::string GetFollowedDirectory(const Manifest& manifest) const;
 
  private:
+  RecordDirectories GetDirectories() const;
+  // Call before a write. Selects the directories again if the cache was emptied, after which
+  // another mount or repository may have claimed them.
+  void RenewClaim();
   TrustStore OpenTrustStore(std::string directory) const;
   // Returns the revision that the mount with `directory` shows under this mount's tag, and its
   // manifest. Number 0 means that it has not followed that tag. The manifest may be null.
@@ -108,11 +112,11 @@ class MountStateStore {
   const std::function<void()> sync_objects_;
   ErrorLog& errors_;
   const std::unique_ptr<FileSystem> file_system_;
-  const RecordDirectories directories_;
   bool had_record_ = false;  // In LoadManifest.
   std::atomic<bool> is_directory_durable_ = false;
 
-  mutable Mutex mutex_;             // Never held across I/O.
+  mutable Mutex mutex_;  // Never held across I/O.
+  RecordDirectories directories_ ABSL_GUARDED_BY(mutex_);
   SignerHistory own_signers_ = {};  // Used without ClientOptions::signers.
   SignerHistory* signers_ ABSL_GUARDED_BY(mutex_) = nullptr;  // Set by StartSignerHistory.
   RecordWriter manifest_writer_;

@@ -101,7 +101,8 @@ RecordDirectories SelectRecordDirectories(FileSystem& file_system, const ClientO
   const bool is_first =
       !IsStoreInSharedCache(options.mount_id) &&
       ClaimDirectory(file_system, repository + "/trust", options.mount_id, {".mount"});
-  return {repository, is_first ? repository : SelectRepositoryDirectory(file_system, base, root)};
+  if (!is_first) return {repository, SelectRepositoryDirectory(file_system, base, root)};
+  return {repository, repository, fmt::format("{}/trust/{}.mount", repository, options.mount_id)};
 }
 
 std::vector<std::string> ListOtherRecordDirectories(FileSystem& file_system,

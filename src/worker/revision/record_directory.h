@@ -27,6 +27,9 @@ bool IsStoreInSharedCache(std::string_view mount_id);
 struct RecordDirectories {
   std::string repository;  // For what helps all mounts to find cached blocks.
   std::string mount;
+  // If `mount` is `repository`, the file that keeps other mounts from selecting it. Otherwise
+  // empty.
+  std::string claim_path;
 };
 
 // Selects those with the newest manifest that `options.trusted_root` verifies, or else unused ones.

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "catalog/revision_index.h"
 #include "worker/revision/index_lookup.h"
+#include "worker/revision/tag_follower.h"
 
 namespace zenith {
 namespace {
@@ -83,11 +84,16 @@ StatusOr<ResolvedTag> RevisionFinder::FindTag(std::string_view name, uint32_t jo
   return AddTagWarning(name, *revision, refresh_status, /*needs_timestamp=*/true);
 }
 
-std::string RevisionFinder::DescribeFirstTagUncertainty(const Revision& followed) const {
+std::string RevisionFinder::DescribeFirstUncertainty(const Revision& first) const {
+  const Status status = tracker_.CheckLastRefresh();
+  if (options_.tag == kExportTag) return "";
   // The poller has yet to fetch the timestamp of a static web server.
-  return AddTagWarning(options_.tag, followed, tracker_.CheckLastRefresh(),
-                       /*needs_timestamp=*/false)
-      .warning;
+  if (!options_.tag.empty())
+    return AddTagWarning(options_.tag, first, status, /*needs_timestamp=*/false).warning;
+  // As on an installed mount, replicas that are down concern only the jobs of a tag.
+  const Status cause = absl::IsUnavailable(status) ? tracker_.CheckAdoption() : status;
+  return cause.ok() ? ""
+                    : fmt::format("revision {} may not be the newest: {}", first.number, cause);
 }
 
 ResolvedTag RevisionFinder::AddTagWarning(std::string_view name, const Revision& revision,

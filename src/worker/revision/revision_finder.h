@@ -24,8 +24,8 @@ class RevisionFinder {
   // `job_user_id` is the user who starts a job, or nullopt for a path lookup.
   StatusOr<Revision> FindRevision(uint64_t number, std::optional<uint32_t> job_user_id);
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t job_user_id);
-  // Returns the warning that FindTag would have given for ClientOptions::tag at the client's start.
-  std::string DescribeFirstTagUncertainty(const Revision& followed) const;
+  // Implements Client::DescribeFirstUncertainty.
+  std::string DescribeFirstUncertainty(const Revision& first) const;
   // Loads through `reader` what FindTag needs to resolve every tag of the adopted manifest offline.
   Status CacheTags(const TreeReader& reader);
 

@@ -85,12 +85,15 @@ Status RevisionTracker::CheckLastRefresh() const {
 
 Status RevisionTracker::FetchAndAdopt(bool bypass_cache, Status& completeness) {
   const auto current = GetManifest();
+  // A job keeps its revision, so a slow replica must not leave it on the recorded one.
+  const bool is_first_for_job = options_.needs_current_revision && !bypass_cache;
   std::vector<std::string> timestamps;
   const LatestManifestOptions search{
       .previous = current.get(),
       .bypass_cache = bypass_cache,
-      .timeout = std::min<Duration>(options_.fetch.timeout,
-                                    current ? kTimeoutWithRecord : kTimeoutWithoutRecord),
+      .timeout = std::min<Duration>(options_.fetch.timeout, is_first_for_job || !current
+                                                                ? kTimeoutWithoutRecord
+                                                                : kTimeoutWithRecord),
       .on_unverified_manifest =
           [&](const Manifest& manifest) {
             if (!current || manifest.revision > current->manifest.revision) {
