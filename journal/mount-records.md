@@ -12,10 +12,14 @@ change of its URLs. Pilots often use a new path for each job, so theirs is the s
 Pilots with the same `--at` and cache still share the list of second records, so a job there does not go back if its URLs change.
 
 The first mount of a repository claims the directory that earlier versions use. A cache with one mount thus keeps its layout, and survives a
-downgrade. The others have `mounts/ID`. The log of revisions stays shared, since it only helps to find cached blocks.
+downgrade. The others have `mounts/ID`. The log of revisions stays shared, since it only helps to find cached blocks, and so do the
+published replicas. Separating those was [a mistake](bugs/new-mount-ignores-published-replicas.md).
 
-A mount takes another's record only if it would otherwise have no revision, go back, or first start on a voided manifest. That one rule also
+A mount takes another's record only if it would otherwise have no revision, go back, or start on a voided manifest. That one rule also
 migrates the mounts that shared a record under 0.5.0: their old second record still counts, and leads to the old record in the cache.
+
+The first version ignored the [revocations](bugs/new-mount-inherits-voided-revision.md) and
+[withdrawals](bugs/new-mount-inherits-withdrawn-revision.md) that other mounts had recorded. An offline start now applies both.
 
 Pilots with one ID still share files, so both records have slots. A writer locks a free one, and a reader takes the highest.
 

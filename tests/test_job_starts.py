@@ -156,7 +156,7 @@ def test_pilot_without_an_environment_does_not_go_back_after_losing_its_cache(
     move_tag_to_new_revision(cluster)
     assert start_pilot().endswith("second release\n")
     cluster.run_publisher_command("tag", "stable", 1, "--move-back")
-    node.run("rm -rf /var/tmp/*" if home == "/nonexistent" else "rm -rf /var/tmp/* /dev/shm/*")
+    node.run("rm -rf /var/tmp/*" if home == "/nonexistent" else "rm -rf /var/tmp/* /dev/shm/.z*")
     assert "would go back to 1" in start_pilot()
 
 
@@ -168,6 +168,13 @@ def test_user_s_mount_on_a_renamed_host_does_not_go_back_after_losing_its_cache(
     assert node.run(f"mount -t tmpfs tmpfs /tmp; {job}") == "second release"
     cluster.run_publisher_command("tag", "stable", 1, "--move-back")
     assert "would go back to 1" in run_script(node, f"hostname renamed; rm -r /tmp/cache; {job}")
+
+
+def test_user_who_is_root_in_a_namespace_takes_no_directory_of_root(cluster, node):  # noqa: F811
+    command = f"zenith exec {cluster.origin.url} --trust root.pub --at /mnt/sw -- {READ}"
+    assert node.run(f"{USER} env TMPDIR=$PWD unshare --map-root-user {command}").endswith("one")
+    assert node.run(command) == "one"
+    assert node.run("find /var/tmp /dev/shm -maxdepth 1 -name '*-0' -user batch") == ""
 
 
 def test_every_call_site_is_reached_by_a_launcher():

@@ -10,9 +10,11 @@ from pathlib import Path
 import pytest
 
 from harness import ZENITH_BINARY, run_zenith, wait_until
-from harness.cluster import Mount
+from harness.cluster import Mount, Server
 from harness.exports import run_export
 from harness.fault_relay import FaultRelay
+from test_origin_signatures import rotate_signing_key
+from test_published_replicas import change_replicas
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for namespaces")
 
@@ -157,6 +159,54 @@ def test_first_start_in_an_outage_takes_the_revision_of_another_mount(cluster, o
     cluster.origin.stop()
     mount = start_mount(cluster, cluster.origin.url, "--timeout=2s", *options)
     assert (mount.path / "app/file").read_text() == "1"
+
+
+@needs_root
+@pytest.mark.parametrize("has_record", [False, True])
+def test_pilot_in_an_outage_is_refused_on_a_revision_whose_withdrawal_the_cache_has(
+        cluster, has_record):
+    publish_release(cluster, "2")
+    mount = start_mount(cluster, cluster.origin.url, "--tag=stable")
+    if has_record:
+        run_pilot(cluster, cluster.origin.url, "--tag=stable")
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    wait_until(lambda: "never goes back" in mount.get_status()["problem"])
+    run_zenith("prefetch", mount.path / "app")
+    cluster.origin.stop()
+    job = run_pilot(cluster, cluster.origin.url, "--tag=stable", "--timeout=2s",
+                    expected_exit_code=1)
+    assert "never goes back from 2" in job.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("has_record", [False, True])
+def test_pilot_in_an_outage_never_gets_a_revision_that_the_cache_knows_to_be_void(
+        cluster, has_record):
+    cluster.origin.stop()
+    directory = shutil.copytree(cluster.origin.directory, cluster.directory / "copy")
+    copy = Server("origin", directory, ["--key", cluster.keys / "signing.key"])
+    run_zenith(*copy.arguments, "--next-revision", 100000)
+    genuine, cluster.origin = cluster.origin, copy.start()
+    publish_release(cluster, "voided")
+    assert run_pilot(cluster, copy.url).stdout == "voided"
+    copy.stop()
+    cluster.origin = genuine.start()
+    rotate_signing_key(cluster)
+    run_zenith("prefetch", start_mount(cluster, genuine.url).path / "app")
+    genuine.stop()
+    url = copy.url if has_record else genuine.url
+    assert run_pilot(cluster, url, "--timeout=2s").stdout == "1"
+
+
+@needs_root
+def test_first_pilot_of_a_tag_uses_the_published_replicas_that_the_cache_has(cluster):
+    retired = cluster.start_replica()
+    change_replicas(cluster, add=[cluster.origin])
+    retired.wait_for_revision(cluster.origin.get_revision())
+    assert run_pilot(cluster, retired.url).stdout == "1"
+    retired.stop()
+    publish_release(cluster, "2")
+    assert run_pilot(cluster, retired.url, "--tag=stable").stdout == "2"
 
 
 @pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])

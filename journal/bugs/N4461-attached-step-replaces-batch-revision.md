@@ -16,7 +16,8 @@ It asked the first node, which selected anew, and copied that record over the ba
 ## Fix
 
 In an auxiliary step, the batch script's node keeps its record. If the nodes then differ, a further step gives all of them that record. A
-second such `srun` that asks the first node between these steps could still get the newer revision; that was not reproduced.
+second such `srun` that asked the first node before these steps had ended still got the newer revision. So the first node reports its record
+as new until a step of the job's own has inherited one there, and until then each `srun` without a record asks all nodes.
 
 ## Failed attempts
 
@@ -28,4 +29,5 @@ One more auxiliary step if the nodes differ.
 
 ## Tests
 
-`test_attached_step_gets_the_revision_of_a_batch_script_on_the_second_node[job_variables]` fails without the fix.
+`test_attached_step_gets_the_revision_of_a_batch_script_on_the_second_node` fails without the fix: `[alone-job_variables]`, and
+`[interleaved-job_variables]` for the second `srun`.

@@ -26,7 +26,7 @@ stateless one. Without either, a renamed machine with an empty cache is in the s
 
 ## Second fix
 
-A file in `/var/tmp/zenith-UID`, which is local, has the machine's last five names. A mount adds the lists of those names to its own.
+A file in `/var/tmp/.zenith-mount-UID`, which is local, has the machine's last five names. A mount adds the lists of those names to its own.
 
 ## Cost
 

@@ -28,8 +28,7 @@ StatusOr<std::string> FindStateDirectory(std::string_view name) {
 StatusOr<std::string> PrepareUserDirectory(const std::string& parent, std::string_view name) {
   // In a user namespace, another user's symlink on the path could not be told from root's.
   std::error_code error;
-  std::string path = fmt::format(
-      "{}/{}-{}", std::filesystem::weakly_canonical(parent, error).native(), name, geteuid());
+  std::string path = std::filesystem::weakly_canonical(parent, error) / name;
   struct stat attributes = {};
   if ((mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) || lstat(path.c_str(), &attributes) != 0)
     return PathError("create", path);

@@ -12,7 +12,7 @@ namespace zenith {
 // ~/.local/state for other users. The directory may not exist.
 StatusOr<std::string> FindStateDirectory(std::string_view name);
 
-// Creates `parent`/`name`-UID, where `parent` may be writable for every user. Fails unless only
+// Creates `parent`/`name`, where `parent` may be writable for every user. Fails unless only
 // this user has access to it.
 StatusOr<std::string> PrepareUserDirectory(const std::string& parent, std::string_view name);
 

@@ -101,9 +101,8 @@ class ClientImpl final : public Client {
   StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) override {
     return finder_.FindTag(name, user_id);
   }
-  std::string DescribeFirstTagUncertainty() const override {
-    return finder_.DescribeFirstUncertainty(options_.tag.empty() ? tracker_.GetRevision()
-                                                                 : tag_follower_.GetRevision());
+  std::string DescribeFirstUncertainty(const Revision& first) const override {
+    return finder_.DescribeFirstUncertainty(first);
   }
   bool IsOnline() const override { return tracker_.IsOnline(); }
   std::vector<Revision> ListLoggedRevisions() override {

@@ -68,8 +68,9 @@ class Client {
     return FindRevision(number);
   }
   virtual StatusOr<ResolvedTag> FindTag(std::string_view name, uint32_t user_id) = 0;
-  // Returns the warning of FindTag for the first revision of a client that follows a tag, or "".
-  virtual std::string DescribeFirstTagUncertainty() const { return ""; }
+  // Returns a warning if the client's `first` revision may be outdated, or "". With a tag, it is
+  // that of FindTag.
+  virtual std::string DescribeFirstUncertainty(const Revision& /*first*/) const { return ""; }
 
   // True if a replica has answered within the manifest lifetime.
   virtual bool IsOnline() const { return true; }

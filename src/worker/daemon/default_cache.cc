@@ -1,5 +1,7 @@
 #include "worker/daemon/default_cache.h"
 
+#include <unistd.h>
+
 #include <cstdlib>
 
 #include "base/hash.h"
@@ -11,7 +13,8 @@ StatusOr<std::string> PrepareDefaultCache(const std::string& key) {
   // A batch system sets TMPDIR to local scratch space, while a home directory is often remote.
   const char* variable = std::getenv("TMPDIR");  // NOLINT(concurrency-mt-unsafe): one thread.
   const char* base = variable != nullptr && variable[0] == '/' ? variable : "/var/tmp";
-  const StatusOr<std::string> parent = PrepareUserDirectory(base, "zenith");
+  const StatusOr<std::string> parent =
+      PrepareUserDirectory(base, fmt::format("zenith-{}", geteuid()));
   if (!parent.ok()) {
     return FailedPreconditionError("the default cache is unusable: {}; set TMPDIR, or give --cache",
                                    parent.status());

@@ -20,7 +20,7 @@ StatusOr<ResolvedTag> ResolveRequest(Client& client, const MountedRevisions& mou
   // `zenith tag --move-back` withdraws a release, and a job may not get less than the live tree.
   if (absl::IsOutOfRange(tag_status) && !request.is_running_job) return tag_status;
   if (tag_status.ok() && request.owns_mount)
-    return ResolvedTag{mount.for_new_jobs, client.DescribeFirstTagUncertainty()};
+    return ResolvedTag{mount.for_new_jobs, client.DescribeFirstUncertainty(mount.for_new_jobs)};
   return ResolvedTag{mount.for_new_jobs, std::string(GetMessage(tag_status))};
 }
 

@@ -112,9 +112,9 @@ Status CheckSources(const ClientOptions& options, const MountInputs& current,
       !HasSourceChanged(options, current, kRouteIndex))
     return OkStatus();
   const auto file_system = MakeCacheFileSystem(options.cache_directory);
-  PublishedReplicaStore published(*file_system,
-                                  SelectRecordDirectories(*file_system, options).mount + "/trust",
-                                  options.trusted_root);
+  PublishedReplicaStore published(
+      *file_system, SelectRecordDirectories(*file_system, options).repository + "/trust",
+      options.trusted_root);
   // The answer of a published replica would not show that a new URL works.
   const bool uses_published_replicas = options.follows_published_replicas && !has_new_urls;
   if (uses_published_replicas) published.Load();

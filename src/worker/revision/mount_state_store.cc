@@ -1,7 +1,6 @@
 #include "worker/revision/mount_state_store.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "worker/privilege/broker_client.h"
 #include "worker/revision/revision_floor.h"
@@ -123,61 +122,45 @@ StatusOr<std::optional<VerifiedManifest>> MountStateStore::LoadManifest() {
   return shared;
 }
 
-FollowedRecord MountStateStore::LoadShownRevision(const std::string& directory) const {
+std::vector<MountRecord> MountStateStore::LoadOtherRecords() const {
+  if (IsStoreInSharedCache(options_.mount_id)) return {};
   const auto load_manifest = [&](const std::string& path) {
     auto record = OpenTrustStore(path).Load().value_or(std::nullopt);
     return record ? std::make_shared<const VerifiedManifest>(*std::move(record)) : nullptr;
   };
-  const auto adopted = load_manifest(directory + "/trust");
-  if (adopted == nullptr) return {};
-  if (options_.tag.empty()) return {adopted->manifest.revision, adopted};
-  const std::string path =
-      GetTagDirectory(directory, GetFollowedName(adopted->manifest, options_.tag));
-  const auto followed = load_manifest(path);
-  if (followed == nullptr || CompareManifests(*adopted, *followed) == ManifestOrder::kVoidsCurrent)
-    return {0, adopted};
-  return {LoadNumber(path).value_or(0), followed};
+  std::vector<MountRecord> records;
+  for (const std::string& directory :
+       ListOtherRecordDirectories(*file_system_, options_, GetDirectories())) {
+    const auto adopted = load_manifest(directory + "/trust");
+    if (adopted == nullptr) continue;
+    FollowedRecord shown = {adopted->manifest.revision, adopted};
+    if (!options_.tag.empty()) {
+      const std::string path =
+          GetTagDirectory(directory, GetFollowedName(adopted->manifest, options_.tag));
+      shown.manifest = load_manifest(path);
+      shown.number = shown.manifest != nullptr ? LoadNumber(path).value_or(0) : 0;
+    }
+    records.push_back({adopted, shown});
+  }
+  return records;
 }
 
 std::optional<VerifiedManifest> MountStateStore::InheritRecord(const VerifiedManifest* adopted,
                                                                bool is_online) {
-  if (IsStoreInSharedCache(options_.mount_id)) return std::nullopt;
-  const auto load_min_number = [&](const VerifiedManifest& manifest) {
-    return options_.floor != nullptr ? options_.floor->LoadInitialNumber(manifest.key_list) : 0;
+  MountStart start = {.adopted = adopted, .is_online = is_online};
+  start.get_min_number = [&](const KeyList& key_list) {
+    return options_.floor != nullptr ? options_.floor->LoadInitialNumber(key_list) : 0;
   };
-  uint64_t number = 0;
   if (adopted != nullptr) {
-    number = options_.tag.empty() ? adopted->manifest.revision
-                                  : LoadFollowedNumber(adopted->manifest).value_or(0);
+    start.number = options_.tag.empty() ? adopted->manifest.revision
+                                        : LoadFollowedNumber(adopted->manifest).value_or(0);
   }
-  const bool lacks_revision = !is_online && (adopted == nullptr || number == 0);
-  const bool goes_back = adopted != nullptr && number < load_min_number(*adopted);
-  if (had_record_ && !lacks_revision && !goes_back) return std::nullopt;
-
-  FollowedRecord best;
-  // The lowest revision that reaches the floor is the likeliest to be the mount's own.
-  const auto get_rank = [&](const FollowedRecord& record) {
-    const uint64_t min_number = load_min_number(*record.manifest);
-    const bool reaches_floor = min_number > 0 && record.number >= min_number;
-    return std::tuple(reaches_floor, reaches_floor ? ~record.number : record.number,
-                      record.manifest->manifest.revision);
-  };
-  for (const std::string& path :
-       ListOtherRecordDirectories(*file_system_, options_, GetDirectories())) {
-    const FollowedRecord other = LoadShownRevision(path);
-    if (other.manifest == nullptr) continue;
-    if (adopted != nullptr) {
-      if (CompareManifests(*other.manifest, *adopted) == ManifestOrder::kVoidsCurrent)
-        return *other.manifest;
-      if (CompareManifests(*adopted, *other.manifest) == ManifestOrder::kVoidsCurrent) continue;
-    }
-    if (best.manifest == nullptr || get_rank(other) > get_rank(best)) best = other;
-  }
-  if (best.manifest == nullptr || !(lacks_revision || (goes_back && std::get<0>(get_rank(best)))))
-    return std::nullopt;
-  if (!options_.tag.empty() && best.number > 0)
-    WriteFollowed(best, /*has_cached_objects=*/false).IgnoreError();
-  return *best.manifest;
+  if (had_record_ && is_online && !start.GoesBack()) return std::nullopt;
+  const std::optional<MountRecord> record = SelectInheritedRecord(LoadOtherRecords(), start);
+  if (!record) return std::nullopt;
+  if (!options_.tag.empty() && record->shown.number > 0)
+    WriteFollowed(record->shown, /*has_cached_objects=*/false).IgnoreError();
+  return *record->adopted;
 }
 
 Status MountStateStore::SaveManifest(const VerifiedManifest& manifest,

@@ -10,17 +10,12 @@
 #include "worker/client_options.h"
 #include "worker/content/error_log.h"
 #include "worker/revision/record_directory.h"
+#include "worker/revision/record_inheritance.h"
 #include "worker/revision/record_writer.h"
 #include "worker/revision/signer_history.h"
 #include "worker/revision/trust_store.h"
 
 namespace zenith {
-
-// The revision that a mount with --tag follows, and the manifest whose index names it.
-struct FollowedRecord {
-  uint64_t number = 0;
-  std::shared_ptr<const VerifiedManifest> manifest;
-};
 
 // | Copy                              | Holds                            | Survives            |
 // | The cache's TrustStore            | the adopted manifest             | a power loss        |
@@ -39,12 +34,10 @@ class MountStateStore {
 
   // Returns the mount's record in the cache or, for a restarted daemon, its predecessor's manifest.
   StatusOr<std::optional<VerifiedManifest>> LoadManifest();
-  // Call after LoadManifest, before the first revision is served. Returns the manifest of another
-  // mount of the cache, and copies its FollowedRecord, only if this mount would otherwise:
-  // - have no revision, because it has no record and is not `is_online`;
-  // - go back, as after an upgrade from a version whose mounts shared one record;
-  // - start, without a record, on a manifest that a revocation has voided.
-  // `adopted` may be null.
+  // Returns those of the repository's other mounts in the cache.
+  std::vector<MountRecord> LoadOtherRecords() const;
+  // Call after LoadManifest, before the first revision is served. Returns the manifest of
+  // SelectInheritedRecord, and copies its FollowedRecord. `adopted` may be null.
   std::optional<VerifiedManifest> InheritRecord(const VerifiedManifest* adopted, bool is_online);
   // `current` is the adopted manifest, or null.
   Status SaveManifest(const VerifiedManifest& manifest, const VerifiedManifest* current);
@@ -82,22 +75,20 @@ class MountStateStore {
   // repository's first mount serves only if this mount has none.
   std::optional<VerifiedManifest> LoadTagRecord(std::span<const std::string_view> names,
                                                 const VerifiedManifest& adopted) const;
-  // For the records that are only hints: RevisionLog and PublishedReplicaStore.
+  // For the records that are only hints: RevisionLog and PublishedReplicaStore. All mounts of the
+  // repository share them.
   FileSystem& file_system() const { return *file_system_; }
-  std::string GetTrustDirectory() const { return GetDirectories().mount + "/trust"; }
-  std::string GetLogDirectory() const { return GetDirectories().repository + "/trust/revisions"; }
+  std::string GetHintDirectory() const { return GetDirectories().repository + "/trust"; }
   // Where the number that kExportTag or a tag has named is recorded.
   std::string GetFollowedDirectory(const Manifest& manifest) const;
 
  private:
   RecordDirectories GetDirectories() const;
+  std::string GetTrustDirectory() const { return GetDirectories().mount + "/trust"; }
   // Call before a write. Selects the directories again if the cache was emptied, after which
   // another mount or repository may have claimed them.
   void RenewClaim();
   TrustStore OpenTrustStore(std::string directory) const;
-  // Returns the revision that the mount with `directory` shows under this mount's tag, and its
-  // manifest. Number 0 means that it has not followed that tag. The manifest may be null.
-  FollowedRecord LoadShownRevision(const std::string& directory) const;
   RecordWriter::Write MakeManifestWrite(const VerifiedManifest& manifest, bool has_cached_objects);
   // Writes with `write_cache`, and raises the floor to `floor_number` unless that is 0.
   Status SaveRecord(RecordWriter& writer, const RecordWriter::Write& write_cache,

@@ -14,6 +14,7 @@
 #include "base/logging.h"
 #include "base/state_directory.h"
 #include "base/text.h"
+#include "base/user_namespace.h"
 #include "worker/revision/record_directory.h"
 
 namespace zenith {
@@ -135,11 +136,16 @@ StatusOr<FileDescriptor> OpenOrCreateFile(const std::string& directory, const st
   return file;
 }
 
+// Every user is root after `unshare --map-root-user`, and must not take root's directory.
+StatusOr<std::string> PrepareLocalDirectory(const std::string& parent) {
+  return PrepareUserDirectory(parent, fmt::format(".zenith-mount-{}", GetOuterUserId()));
+}
+
 // Returns the names that this machine has had before `host_name`, and records that. A home
 // directory cannot hold them, because other machines may share it.
 std::vector<std::string> UpdateHostNames(const std::string& host_name) {
   constexpr size_t kMaxNameCount = 4;
-  const StatusOr<std::string> directory = PrepareUserDirectory("/var/tmp", "zenith");
+  const StatusOr<std::string> directory = PrepareLocalDirectory("/var/tmp");
   if (!directory.ok()) return {};
   const StatusOr<FileDescriptor> file = OpenOrCreateFile(*directory, "host-names", O_RDWR);
   if (!file.ok()) return {};
@@ -173,7 +179,7 @@ StatusOr<std::unique_ptr<RevisionFloor>> RevisionFloor::Open(const ClientOptions
   floor->name_ = name;
   if (const Status status = floor->OpenRecord(FindStateDirectory("zenith-mount")); !status.ok()) {
     // Not beside the default cache, because the same cleanup would remove both.
-    if (!floor->OpenRecord(PrepareUserDirectory("/dev/shm", "zenith-mount")).ok()) return status;
+    if (!floor->OpenRecord(PrepareLocalDirectory("/dev/shm")).ok()) return status;
     LogWarning("after a reboot and a loss of its cache, this mount may go back: {}", status);
   }
 

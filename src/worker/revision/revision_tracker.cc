@@ -22,9 +22,9 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
       catalogs_(catalogs),
       state_(state),
       errors_(errors),
-      revision_log_(state.file_system(), state.GetLogDirectory(), options.trusted_root,
-                    catalogs.local_reader()),
-      replica_store_(state.file_system(), state.GetTrustDirectory(), options.trusted_root) {}
+      revision_log_(state.file_system(), state.GetHintDirectory() + "/revisions",
+                    options.trusted_root, catalogs.local_reader()),
+      replica_store_(state.file_system(), state.GetHintDirectory(), options.trusted_root) {}
 
 Status RevisionTracker::Start() {
   const Status status = AdoptFirstRevision();
@@ -50,6 +50,9 @@ Status RevisionTracker::AdoptFirstRevision() {
     record = state_.InheritRecord(/*adopted=*/nullptr, /*is_online=*/false);
   replica_store_.Load();
   if (record) FollowPublishedReplicas(*record);
+  // The configured URLs may have been retired since another mount of the cache first used them.
+  if (!record && options_.follows_published_replicas)
+    fetcher_.sources().SetPublishedReplicas(replica_store_.replicas());
   lock.unlock();
   if (record) {
     Install(*std::move(record));

@@ -36,6 +36,9 @@ class RevisionTracker {
   // `is_verified` tells a failure of the adoption from one of the reply.
   Status OfferManifest(int replica, const FetchedManifest& fetched, bool& is_verified);
 
+  // Adopts `candidate` if it is newer. May block.
+  Status Adopt(VerifiedManifest candidate);
+
   std::shared_ptr<const VerifiedManifest> GetManifest() const;
   Revision GetRevision() const;
   // Records the adopted manifest if the cache has lost its record. Blocks.
@@ -68,7 +71,6 @@ class RevisionTracker {
 
   Status AdoptFirstRevision();
   Status FetchAndAdopt(bool bypass_cache, Status& completeness);
-  Status Adopt(VerifiedManifest candidate);
   Status CacheAndInstall(VerifiedManifest candidate);
   Status SaveManifest(const VerifiedManifest& manifest)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(adoption_mutex_);

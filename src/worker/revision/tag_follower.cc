@@ -15,6 +15,7 @@ Status TagFollower::Start() {
   }
   const bool is_offline = !tracker_.GetLastContactTime();
   if (options_.start_from_record || (is_offline && GetRevision().number != 0)) {
+    if (!options_.start_from_record) AdoptRecordedWithdrawal();
     // No job may start on a withdrawn revision before the first Update.
     const auto tagged = LookUpState(catalogs_.local_reader(), tracker_.GetManifest()->manifest);
     const MutexLock lock(mutex_);
@@ -33,6 +34,15 @@ Status TagFollower::Start() {
   }
   if (!NeedsUpdate() && GetRevision().number != 0) UpdateRoot().IgnoreError();
   return GetRevision().number != 0 ? OkStatus() : CheckTag(/*live_number=*/0);
+}
+
+void TagFollower::AdoptRecordedWithdrawal() {
+  const uint64_t number = GetRevision().number;
+  for (const MountRecord& other : state_.LoadOtherRecords()) {
+    const auto tagged = LookUpState(catalogs_.local_reader(), other.adopted->manifest);
+    if (tagged.ok() && tagged->revision.number < number && tagged->highest_number >= number)
+      tracker_.Adopt(*other.adopted).IgnoreError();
+  }
 }
 
 uint64_t TagFollower::GetExportedNumber(const Manifest& manifest) const {
