@@ -6,8 +6,10 @@ import shutil
 import pytest
 
 from harness import wait_until, write_tree
+from harness.fault_relay import COMMIT_REQUEST_TYPE
 from harness.repositories import wait_until_ready
 from harness.stored_copies import list_copies
+from test_purge_overlap import run_around
 
 SECRET = random.Random(0).randbytes(40).hex()
 TOOLS = {f"bin/tool{seed}": random.Random(seed).randbytes(6000).hex() for seed in range(1, 21)}
@@ -24,9 +26,16 @@ def restart_origin(cluster, keeps_index=True):
 @pytest.mark.parametrize("restarts_origin", [False, True])
 def test_repeated_publish_does_not_serve_the_excluded_file(cluster, tmp_path, restarts_origin):
     cluster.start_origin(replica_count=1)
-    cluster.run_publisher_command("tag", "v1")
     source = write_tree(tmp_path / "source", {**TOOLS, "etc/deploy.env": SECRET})
-    cluster.run_publisher_command("publish", source, "--path=app", "--tag=v1", expected_exit_code=1)
+
+    def take_tag(forward):
+        cluster.run_publisher_command("tag", "v1")
+        return forward()
+
+    # A tag that exists at the start would be refused before the upload.
+    result = run_around(cluster, COMMIT_REQUEST_TYPE, take_tag, "publish", source, "--path=app",
+                        "--tag=v1", expected_exit_code=None)
+    assert result.returncode != 0 and '"v1"' in result.stderr
     # A search can miss an object that the origin moves out of its staging directory meanwhile.
     wait_until(lambda: list_copies(cluster.origin.directory, SECRET.encode()), "the uploaded file")
     if restarts_origin:
