@@ -38,6 +38,7 @@ None of these was built.
 
 ## Cost
 
-Each further mount ID leaves about 50 KB in the cache, which `--cache-size` does not count. Its first start in an outage waits up to 10 s for a replica
+Each further mount ID leaves about 50 KB in the cache, which `--cache-size` does not count. Beyond 256 IDs, a new mount removes the oldest quarter.
+Its first start in an outage waits up to 10 s for a replica
 before it takes another mount's record. A running mount of 0.5.0 still writes the first mount's record, and so can move that mount forward
 when it is mounted again.

@@ -169,12 +169,21 @@ def test_export_never_takes_the_mounts_back(cluster, store, tmp_path):
     assert "2 would be pruned" in run_failing_export(cluster, *arguments, "--prune")
     publish_app(cluster, "three")
     cluster.run_publisher_command("gc", "--keep", "0s")
+    upstream = tmp_path / "upstream"
+    run_export(cluster, "store", upstream, "app", "--tag=stable")
+    assert "2 has expired" in run_failing_export(cluster, *arguments, url=make_url(upstream))
     assert describe_tree(store) == before and read_in_job(cluster, store, "app/file") == "two"
     older = tmp_path / "older"
     run_export(cluster, "store", older, "app", "--tag=stable", url=make_url(store))
     assert read_in_job(cluster, older, ".zenith/revision") == "1\n"
     assert "the store also has revision" in run_export(cluster, *arguments)["errors"]
     assert read_in_job(cluster, store, "app/file") == "three"
+    publish_app(cluster, "not in the upstream store", "--tag=other")
+    publish_app(cluster, "newest")
+    cluster.run_publisher_command("gc", "--keep", "0s")
+    run_export(cluster, "store", upstream, "app")
+    run_export(cluster, *arguments, url=make_url(upstream))
+    assert read_in_job(cluster, store, "app/file") == "newest"
 
 
 def test_interrupted_export_is_invisible_and_resumes(cluster, store):

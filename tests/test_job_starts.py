@@ -137,6 +137,17 @@ def test_pilot_gets_the_current_tag_behind_squid(cluster, request, kind, tmp_pat
         assert start_pilot(f"--proxy http://127.0.0.1:{port}") == "second release\n"
 
 
+def test_pilot_without_a_tag_gets_the_newest_revision_behind_squid(
+        cluster, node, tmp_path):  # noqa: F811
+    port = find_free_port()
+    job = (f"zenith exec {cluster.origin.url} --trust root.pub --proxy http://127.0.0.1:{port} "
+           f"--at /mnt/sw -- {READ}")
+    with run_squid([cluster.origin.port], tmp_path / "squid", port):
+        assert node.run(job) == "one"
+        move_tag_to_new_revision(cluster)
+        assert node.run(job) == "second release"
+
+
 def test_pilot_with_a_record_waits_as_long_as_one_without(cluster, request):
     start_pilot = prepare_pilot(request, "exec")
     assert start_pilot() == "one\n"

@@ -5,6 +5,7 @@ import fcntl
 import os
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -196,6 +197,29 @@ def test_pilot_in_an_outage_never_gets_a_revision_that_the_cache_knows_to_be_voi
     genuine.stop()
     url = copy.url if has_record else genuine.url
     assert run_pilot(cluster, url, "--timeout=2s").stdout == "1"
+
+
+@needs_root
+def test_first_pilot_of_a_tag_starts_although_the_cache_disk_is_full(cluster):
+    cache = cluster.directory / "cache"
+    cache.mkdir()
+    with contextlib.ExitStack() as stack:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m,mode=755", "tmpfs", cache], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", cache], check=True)
+        run_pilot(cluster, cluster.origin.url)
+        with pytest.raises(OSError):
+            (cache / "filler").write_bytes(bytes(16 << 20))
+        assert run_pilot(cluster, cluster.origin.url, "--tag=stable").stdout == "1"
+
+
+def test_new_mount_removes_the_oldest_of_too_many_records(cluster):
+    parent = cluster.directory / "cache/mounts"
+    for index in range(300):
+        (parent / str(index) / "trust").mkdir(parents=True)
+        for path in (parent / str(index), parent / str(index) / "trust"):
+            os.utime(path, (index, index))
+    start_mount(cluster, cluster.origin.url)
+    assert sorted(map(int, os.listdir(parent))) == list(range(108, 300))
 
 
 @needs_root

@@ -22,4 +22,5 @@ Every mount that serves one job does. With a tag, its job gets the warnings of `
 
 ## Cost
 
-Behind a proxy, `zenith exec` waits for one more round trip to the replicas, and for up to 4 s if the proxy reaches none.
+Behind a proxy, `zenith exec` waits for one more round trip to the replicas. With one hung replica, a model measured 0.8 to 3.1 s instead of 0.1 s.
+So a pilot without a tag accepts the copy of a Zenith proxy, which long-polls the replicas. The others wait up to 4 s if the proxy reaches none.

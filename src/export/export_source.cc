@@ -54,6 +54,10 @@ StatusOr<std::string> ExportSource::LoadObject(const ObjectRef& object) {
   return bytes;
 }
 
+bool ExportSource::HasRevision(uint64_t number) const {
+  return !is_store() || source_store_->GetIndex()->revisions.contains(number);
+}
+
 StatusOr<RevisionRecord> ExportSource::FindRevision(const std::optional<std::string>& name) const {
   const Manifest& manifest = manifest_.manifest;
   uint64_t number =

@@ -31,6 +31,8 @@ class ExportSource {
   // kAborted if the object is absent and there is a newer manifest. Thread-safe.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
 
+  // False for a revision that the manifest retains, but that the source, a store, has not exported.
+  bool HasRevision(uint64_t number) const;
   // `name` is a number or a tag. Nullopt is the newest revision that the source has.
   StatusOr<RevisionRecord> FindRevision(const std::optional<std::string>& name) const;
 

@@ -132,8 +132,9 @@ StatusOr<std::vector<RevisionRecord>> SelectRevisions(const ExportSource& source
         const RevisionIndex revision_index,
         RevisionIndex::Open(source.reader(), source.manifest().manifest.revision_index));
     ZENITH_ASSIGN_OR_RETURN(const auto retained, revision_index.ListRevisions());
-    const auto next =
-        std::ranges::upper_bound(retained, shown_number, {}, &RevisionRecord::revision);
+    const auto next = std::ranges::find_if(retained, [&](const RevisionRecord& record) {
+      return record.revision > shown_number && source.HasRevision(record.revision);
+    });
     if (next != retained.end()) records.push_back(*next);
   }
   return records;

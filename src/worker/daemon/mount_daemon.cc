@@ -125,6 +125,7 @@ Status StartExternalJob(Client& client, const Revision& revision, const DaemonPr
 Status RunDaemon(MountOptions options, const Identity& identity, const DaemonProcess& process) {
   options.client.mount_id =
       ComputeMountId(options.client, process.mount_point(), options.launch.store_directory);
+  if (!process.state().has_started) PruneRecordDirectories(options.client);
   // Blocks are allocated and freed on many threads, and each of glibc's arenas keeps what it once
   // held. See journal/speculation.md.
   LimitMemoryReservations(/*max_arena_count=*/6);

@@ -168,8 +168,12 @@ Status MountStateStore::SaveManifest(const VerifiedManifest& manifest,
   // With a tag, the floor has the followed number.
   const uint64_t floor_number = options_.tag.empty() ? manifest.manifest.revision : 0;
   // Only the cache's record keeps a revoked or retired key from being trusted again.
-  const bool is_cache_optional =
-      current != nullptr && current->manifest.key_list == manifest.manifest.key_list;
+  const auto has_key_list = [&](const MountRecord& other) {
+    return other.adopted->manifest.key_list == manifest.manifest.key_list;
+  };
+  const bool is_cache_optional = current != nullptr
+                                     ? current->manifest.key_list == manifest.manifest.key_list
+                                     : std::ranges::any_of(LoadOtherRecords(), has_key_list);
   return SaveRecord(manifest_writer_, MakeManifestWrite(manifest, current != nullptr), floor_number,
                     manifest, is_cache_optional);
 }

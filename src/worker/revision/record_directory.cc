@@ -3,14 +3,19 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <map>
 #include <set>
 
+#include "base/confined_file_system.h"
 #include "worker/revision/trust_store.h"
 
 namespace zenith {
 namespace {
 
 constexpr std::string_view kStorePrefix = "store-";
+// Each tag and each list of URLs that pilots use adds a mount ID.
+constexpr size_t kMaxMountCount = 256;
 
 std::vector<std::string> ListNames(FileSystem& file_system, const std::string& directory) {
   return file_system.ListDirectory(directory).value_or(std::vector<std::string>());
@@ -118,6 +123,27 @@ std::vector<std::string> ListOtherRecordDirectories(FileSystem& file_system,
   }
   std::erase(directories, own.mount);
   return directories;
+}
+
+void PruneRecordDirectories(const ClientOptions& options) {
+  const auto file_system = MakeConfinedFileSystem(options.cache_directory);
+  const std::string parent = options.cache_directory + "/mounts";
+  std::vector<std::string> ids = ListNames(*file_system, parent);
+  if (ids.size() <= kMaxMountCount) return;
+  std::erase(ids, options.mount_id);
+  std::multimap<std::filesystem::file_time_type, std::string> paths_by_time;
+  std::error_code error;
+  for (const std::string& id : ids) {
+    const std::string path = fmt::format("{}/{}", parent, id);
+    auto write_time = std::filesystem::last_write_time(path, error);
+    for (std::filesystem::recursive_directory_iterator entry(path, error), end; entry != end;
+         entry.increment(error)) {
+      write_time = std::max(write_time, entry->last_write_time(error));
+    }
+    paths_by_time.emplace(write_time, path);
+  }
+  for (; paths_by_time.size() > kMaxMountCount * 3 / 4; paths_by_time.erase(paths_by_time.begin()))
+    std::filesystem::remove_all(paths_by_time.begin()->second, error);
 }
 
 }  // namespace zenith

@@ -41,4 +41,8 @@ std::vector<std::string> ListOtherRecordDirectories(FileSystem& file_system,
                                                     const ClientOptions& options,
                                                     const RecordDirectories& own);
 
+// If the cache has too many mounts' records, removes the least recently written. The RevisionFloor
+// still keeps those mounts from going back. Needs the privileges of the mount's owner.
+void PruneRecordDirectories(const ClientOptions& options);
+
 }  // namespace zenith

@@ -35,9 +35,15 @@ Status RevisionTracker::Start() {
   }
   if (GetManifest() == nullptr) return status;
   // The first refresh accepts a cache's copy, which is all that a site has during an outage.
-  if (options_.needs_current_revision && GetLastContactTime() &&
-      fetcher_.sources().proxy_count() > 0)
+  // A Zenith proxy's copy is as new as the revision that an installed mount gives to a job without
+  // a tag, and waits for no hung replica.
+  const SourceSelector& sources = fetcher_.sources();
+  const bool is_copy_sufficient = options_.tag.empty() && options_.switches_automatically &&
+                                  sources.IsZenithProxy(sources.RankProxies(Hash()).front());
+  if (options_.needs_current_revision && GetLastContactTime() && sources.proxy_count() > 0 &&
+      !is_copy_sufficient) {
     Refresh(/*bypass_cache=*/true).IgnoreError();
+  }
   state_.StartSignerHistory(*GetManifest());
   return OkStatus();
 }
