@@ -33,7 +33,7 @@ def prefetch_to_proxy(cluster, proxy, path, **options):
 def test_prefetch_stores_again_what_its_own_writes_have_evicted(cluster, cache):
     """The cache is full, and its older half holds a part of the release."""
     cluster.start_origin()
-    paths = {"oldest": 20, "release/used": 16, "other": 28, "release/unused": 24}
+    paths = {"oldest": 20, "release/a": 16, "other": 28, "release/b": 24}
     files = {path: generate_files("file", count) for path, count in paths.items()}
     for path, content in files.items():
         cluster.publish(content, path)
@@ -47,14 +47,14 @@ def test_prefetch_stores_again_what_its_own_writes_have_evicted(cluster, cache):
         else:
             run_zenith("prefetch", mount.path / path)
 
-    for path in ("oldest", "release/used", "other", "release"):
+    for path in ("oldest", "release/a", "other", "release"):
         prefetch(path)
     if not proxies:
         mount.stop()
     cluster.origin.stop()
     if not proxies:
         mount.start()
-    for path in ("release/used", "release/unused"):
+    for path in ("release/a", "release/b"):
         assert read_files(mount.path / path, files[path]) == files[path]
 
 
@@ -79,8 +79,9 @@ def test_prefetch_caches_one_revision_although_the_mount_switches(cluster):
             wait_until(lambda: mount.get_status()["adopted_revision"] > revision, "the adoption")
             has_switched.set()
         assert prefetch.returncode == 0
-        relay.is_cut = True
+        is_waiting.clear()
         assert read_files(mount.path / f".zenith/revisions/{revision}/app", files) == files
+        assert not is_waiting.is_set()
 
 
 def test_prefetch_names_a_site_without_a_working_proxy(cluster):

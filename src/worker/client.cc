@@ -153,6 +153,15 @@ class ClientImpl final : public Client {
     ZENITH_RETURN_IF_ERROR(AddContext(finder_.CacheTags(reader), "cannot cache the tags"));
     return tag_follower_.RestoreRecord(reader);
   }
+  StatusOr<size_t> CountAbsentBlocks(std::span<const std::pair<Hash, Hash>> blocks,
+                                     bool renews) override {
+    return std::ranges::count_if(blocks, [&](const auto& block) {
+      const Hash& entry = disk_->Contains(block.first) ? block.first : block.second;
+      if (renews) disk_->Renew(entry);
+      return !disk_->Contains(entry);
+    });
+  }
+  Status SyncCache() override { return disk_->SyncAllEntries(); }
   Duration GetPinnedRetryTime() const override {
     const FetcherOptions& fetch = options_.fetch;
     return fetch.pinned_timeout > fetch.timeout ? fetch.pinned_timeout : Duration::zero();
