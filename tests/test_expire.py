@@ -296,8 +296,8 @@ def test_variable_below_a_default_is_refused(cluster):
 
 
 @pytest.mark.parametrize("change, expected_names", [
-    ({"Mon/a": "Mon", "Mon/b": "Mon"}, ["Mon", "Wed"]), ({"Mon/a": "hotfix"}, None)],
-    ids=["identical build", "hotfix"])
+    ({"Mon/a": "new", "Mon/b": "new"}, ["Mon", "Wed"]), ({"Mon/a": "hotfix"}, None),
+    ({"Mon/a": "Mon", "Mon/b": "Mon"}, None)], ids=["new build", "hotfix", "new mtimes"])
 def test_publish_of_the_parent_renews_an_entry_only_if_all_its_files_are_new(
         cluster, tmp_path, change, expected_names):
     source = tmp_path / "source"
@@ -317,6 +317,7 @@ def test_publish_of_the_parent_renews_an_entry_only_if_all_its_files_are_new(
 def test_fresh_copy_of_the_parent_renews_no_entry(cluster, tmp_path):
     for count in (1, 2, 3):
         source = write_tree(tmp_path / "source", {f"{name}/a": name for name in "cba"[:count]})
+        write_tree(source, {"failed": None})
         for path in source.glob("*/a"):
             os.utime(path, (count, count))
         cluster.publish(source, "sw/nightly")

@@ -17,7 +17,8 @@ The comparison of two revisions counted modes, attributes and hard links as cont
 Unless an operation replaces that very path, only other names, types, content hashes or symlink targets renew an entry. That also covers a new publish of the parent.
 
 A tester then showed that such a publish took a hotfix for a replacement, and missed an identical new build. An entry is now new if all its files are, old if none is, and
-otherwise of uncertain age. A new mtime counts only if the revision keeps those of a sibling, because a fresh copy of the source changes them all.
+otherwise of uncertain age. New mtimes first counted as new files if the revision kept those of a sibling. The next tester made that remove the newest entries, with one empty sibling in a fresh copy.
+They now only make the age uncertain, and not even that if every sibling has new ones.
 
 ## Tests
 

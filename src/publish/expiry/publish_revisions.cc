@@ -58,7 +58,9 @@ StatusOr<bool> KeepsMtimes(const TreeReader& reader, const EntryPtr& before, con
   for (const Entry& entry : entries) {
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_child, reader.LookUpPath(before, {&entry.name, 1}));
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, {&entry.name, 1}));
-    if (old_child == nullptr || new_child == nullptr) continue;
+    if (old_child == nullptr || new_child == nullptr ||
+        GetSubtreeCounts(*new_child).byte_count == 0)
+      continue;
     ZENITH_ASSIGN_OR_RETURN(const Renewal renewal,
                             CompareFiles(reader, *old_child, *new_child, /*compares_mtimes=*/true));
     if (renewal == Renewal::kNo) return true;
@@ -85,11 +87,13 @@ StatusOr<Renewal> DetectRenewal(const TreeReader& reader, const OperationLog& lo
         return (operation.ReplacesPath() || is_overlaid) && HasPathPrefix(path, operation.path);
       });
   if (!is_written && !after->is_file()) return Renewal::kNo;
-  // A transaction may have built the same file again, or only have touched it.
-  if (!is_written && before->content_hash == after->content_hash) {
-    return before->mtime == after->mtime ? Renewal::kNo : Renewal::kPossible;
-  }
-  return CompareFiles(reader, *before, *after, keeps_mtimes);
+  ZENITH_ASSIGN_OR_RETURN(const Renewal renewal,
+                          CompareFiles(reader, *before, *after, /*compares_mtimes=*/false));
+  if (renewal != Renewal::kNo || (is_written && !keeps_mtimes)) return renewal;
+  // New mtimes alone may come from an identical build, or from `touch` or a copy.
+  ZENITH_ASSIGN_OR_RETURN(const Renewal by_mtimes,
+                          CompareFiles(reader, *before, *after, /*compares_mtimes=*/true));
+  return std::min(by_mtimes, Renewal::kPossible);
 }
 
 // Returns the revision from which a rollback in `log` has restored `path`, if there is one.
