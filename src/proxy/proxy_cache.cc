@@ -50,9 +50,11 @@ Status ProxyCache::SetPurgedPacks(std::span<const Hash> packs) {
   return EraseIf([&](HashPrefix prefix) { return prefixes.contains(prefix); });
 }
 
-Status ProxyCache::ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory) {
-  ++inventory_count_;
-  ZENITH_RETURN_IF_ERROR(EraseIf([&](HashPrefix prefix) { return !inventory.contains(prefix); }));
+Status ProxyCache::ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory,
+                                  bool is_repetition) {
+  const auto is_omitted = [&](HashPrefix prefix) { return !inventory.contains(prefix); };
+  if (!is_repetition) ++inventory_count_;
+  ZENITH_RETURN_IF_ERROR(is_repetition ? disk_->EraseIf(is_omitted) : EraseIf(is_omitted));
   ++applied_inventory_count_;
   return OkStatus();
 }

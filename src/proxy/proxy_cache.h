@@ -68,11 +68,13 @@ class ProxyCache {
 
   // Erases `packs`, and stores none of them until the next call. Waits for the disk.
   Status SetPurgedPacks(std::span<const Hash> packs);
-  // Erases the objects that `inventory` lacks. Waits for the disk.
-  Status ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory);
+  // Erases the objects that `inventory` lacks. Waits for the disk. If that fails, repeat it with
+  // `is_repetition`, which disturbs neither the fetches nor the memory, the only cache left.
+  Status ApplyInventory(const absl::flat_hash_set<HashPrefix>& inventory,
+                        bool is_repetition = false);
   // First waits for the writes that have passed MayBePurged, and then for the disk.
   Status EraseIf(const std::function<bool(HashPrefix)>& should_erase);
-  // The calls of ApplyInventory that have begun, and those that have succeeded.
+  // The inventories that have begun, and those that are applied.
   uint64_t inventory_count() const { return inventory_count_; }
   uint64_t applied_inventory_count() const { return applied_inventory_count_; }
 

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "base/testing/faulty_file_system.h"
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
 
@@ -36,6 +37,25 @@ class SlowDiskCache final : public DiskCache {
   std::atomic<bool> has_written = false;
   std::atomic<bool> has_erased_early = false;
 };
+
+TEST(ProxyCacheTest, ARepeatedErasureKeepsWhatWasFetchedSinceTheFirst) {
+  const TemporaryDirectory directory;
+  FaultyFileSystem file_system;
+  SuspectObjects suspects(directory.path());
+  ProxyCache cache(
+      DiskCache::Open({.directory = directory.path(), .file_system = &file_system}).value(),
+      &suspects);
+  file_system.FailAfter(0, PermissionDeniedError("read-only file system"));
+  cache.Store(ComputeHash("earlier"), "earlier", cache.inventory_count());
+  EXPECT_FALSE(cache.ApplyInventory({}).ok());
+  const uint64_t inventory_count = cache.inventory_count();
+  cache.Store(ComputeHash("stored"), "stored", inventory_count);
+  EXPECT_FALSE(cache.ApplyInventory({}, /*is_repetition=*/true).ok());
+  cache.Store(ComputeHash("in flight"), "in flight", inventory_count);
+  EXPECT_FALSE(cache.Contains(ComputeHash("earlier")));
+  EXPECT_TRUE(cache.Contains(ComputeHash("stored")));
+  EXPECT_TRUE(cache.Contains(ComputeHash("in flight")));
+}
 
 TEST(ProxyCacheTest, APurgeErasesOnlyAfterTheWritesInProgressHaveEnded) {
   auto owned_disk = std::make_unique<SlowDiskCache>();

@@ -36,8 +36,10 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
   ZENITH_ASSIGN_OR_RETURN(const Hash repository_id,
                           resolver_.FindRepositoryId(upstream_url, manifest, stop_token));
   const TreeReader reader(loader, catalog_cache_);
-  ZENITH_RETURN_IF_ERROR(ApplyList(reader, manifest, repository_id));
-  ZENITH_RETURN_IF_ERROR(ApplyInventory(reader, manifest, repository_id));
+  // Even if the disk fails, both erase the objects in memory.
+  Status status = ApplyList(reader, manifest, repository_id);
+  status.Update(ApplyInventory(reader, manifest, repository_id));
+  ZENITH_RETURN_IF_ERROR(status);
   record_.Save();
   const MutexLock lock(mutex_);
   completed_purges_[upstream_url] = {manifest.purge_revision, manifest.purge_list};
@@ -69,12 +71,14 @@ Status PurgeFollower::ApplyInventory(const TreeReader& reader, const Manifest& m
   ZENITH_ASSIGN_OR_RETURN(const Inventory inventory, LoadInventory(reader, manifest));
   record_.SetPurgeRevision(repository_id, manifest.purge_revision);
   record_.BeginInventory(id);
-  resolver_.SuspectAllUpstreams();
+  const bool is_repetition = !unfinished_inventory_ids_.insert(id).second;
+  if (!is_repetition) resolver_.SuspectAllUpstreams();
   const MonotonicTime start_time = GetMonotonicTime();
-  ZENITH_RETURN_IF_ERROR(cache_.ApplyInventory(inventory));
+  ZENITH_RETURN_IF_ERROR(cache_.ApplyInventory(inventory, is_repetition));
+  unfinished_inventory_ids_.erase(id);
   record_.FinishInventory();
   // The inventory of an earlier purge may have the packs of a later one.
-  if (manifest.purge_revision < known_revision) return OkStatus();
+  if (is_repetition || manifest.purge_revision < known_revision) return OkStatus();
   for (const SuspectObjects::Suspect& suspect : suspects_.ListSuspects()) {
     suspects_.Remove(suspect.hash, start_time);
   }

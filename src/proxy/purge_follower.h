@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -72,6 +73,7 @@ class PurgeFollower {
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
   // Only the latest list of a repository counts, because a pack may be published again.
   std::map<Hash, AppliedList> lists_by_repository_;
+  std::set<std::string> unfinished_inventory_ids_;
   std::jthread thread_{[this](const std::stop_token& stop_token) { Run(stop_token); }};
 };
 
