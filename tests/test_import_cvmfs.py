@@ -112,6 +112,19 @@ def test_next_revision_downloads_only_changed_catalogs_and_files(cluster, old, t
     assert_is_imported(cluster, tree)
 
 
+def test_purged_file_stays_omitted(cluster, old, tree):
+    old.publish(tree)
+    run_import(cluster, old)
+    cluster.run_publisher_command("purge", "v2/bin/tool")
+    for name in ("first", "second"):
+        old.publish(write_tree(tree, {f"v2/bin/{name}": name}))
+        assert '"/v2/bin/tool", which is purged' in run_import(cluster, old).stderr
+        assert name in list_names(cluster, "/v2/bin") and "tool" not in list_names(cluster, "/v2/bin")
+    old.publish(write_tree(tree, {"v2/bin/third": "third"}))
+    run_import(cluster, old, "--allow=purged-content")
+    assert_is_imported(cluster, tree)
+
+
 def test_changed_nesting_types_and_collected_catalogs_give_the_same_tree(cluster, old, tree):
     old.publish(tree)
     run_import(cluster, old)

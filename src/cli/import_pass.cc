@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/text.h"
+#include "catalog/purge_list.h"
 #include "cli/mount_arguments.h"
 #include "cvmfs/checkpoint_planner.h"
 #include "cvmfs/import_plan.h"
@@ -134,18 +135,31 @@ class ImportPass {
           "{} is {}, which cannot be imported (rule {}); to omit such entries, add {}", Quote(path),
           defect, GetRuleName(kRule), FormatAllowOption(kRule));
     }
+    ReportOmission(defect, path);
+    return OkStatus();
+  }
+
+  void ReportOmission(const std::string& reason, const std::string& path) {
     // Each source is walked several times.
     if (omitted_path_hashes_.insert(ComputeHash(path).GetPrefix()).second) {
-      fmt::print(stderr, "warning: omitting {}, which is {}\n", Quote(path), defect);
+      fmt::print(stderr, "warning: omitting {}, which is {}\n", Quote(path), reason);
     }
-    return OkStatus();
   }
 
   StatusOr<SourceContext> MakeContext(const DraftStore& store, const SourceRevision& source) {
     ZENITH_ASSIGN_OR_RETURN(ImportBase base, ImportBase::Load(store, options_.path));
     ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
-    return SourceContext{cache_, store.reader(), std::move(base),
-                         std::bind_front(&ImportPass::HandleDefect, this)};
+    std::set<Hash> purged_ids;
+    if (!GetGuard().Allows(GuardRule::kPurgedContent)) {
+      ZENITH_ASSIGN_OR_RETURN(
+          purged_ids, ListPurgedContentIds(store.reader(), store.origin().base_manifest(), 0));
+    }
+    return SourceContext{cache_,
+                         store.reader(),
+                         std::move(base),
+                         std::bind_front(&ImportPass::HandleDefect, this),
+                         std::move(purged_ids),
+                         std::bind_front(&ImportPass::ReportOmission, this, "purged")};
   }
 
   PublishRunOptions MakeRunOptions() const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/purge_list.h"
 #include "cvmfs/file_checkpoint.h"
 #include "cvmfs/remote_content.h"
 
@@ -40,6 +41,11 @@ class CatalogSource : public Source {
       }
       const CatalogEntry& child = level.children[level.next_index++];
       ZENITH_ASSIGN_OR_RETURN(Position position, LocateChild(level, child.entry.name));
+      ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPurged(child, position));
+      if (is_purged) {
+        context_.report_purged_file(position.path);
+        continue;
+      }
       if (child.defect.empty()) return MakeItem(child, std::move(position));
       ZENITH_RETURN_IF_ERROR(context_.handle_defect(position.path, child.defect));
     }
@@ -95,6 +101,24 @@ class CatalogSource : public Source {
       ZENITH_ASSIGN_OR_RETURN(position.base, context_.reader.LookUpPath(parent.base, {&name, 1}));
     }
     return position;
+  }
+
+  // Downloads only a file that the previous import lacks although its source had it.
+  StatusOr<bool> IsPurged(const CatalogEntry& file, const Position& position) const {
+    if (context_.purged_content_ids.empty() || !file.entry.is_file() || !file.defect.empty() ||
+        position.base != nullptr || position.old_entry == nullptr ||
+        position.old_entry->parts != file.parts) {
+      return false;
+    }
+    const RemoteContent content(context_.cache, position.path, file.parts);
+    Hasher hasher;
+    std::string buffer;
+    for (uint64_t offset = 0; offset < file.entry.size; offset += buffer.size()) {
+      buffer.resize(std::min(file.entry.size - offset, 8 * kMiB));
+      ZENITH_RETURN_IF_ERROR(content.Read(offset, buffer));
+      hasher.Update(buffer);
+    }
+    return context_.purged_content_ids.contains(ComputePurgedContentId(hasher.Finish()));
   }
 
   StatusOr<SourceItem> MakeItem(const CatalogEntry& child, Position position) {

@@ -24,6 +24,9 @@ struct SourceContext {
   ImportBase base;
   // Receives each entry with a CatalogEntry::defect, in each walk. If it succeeds, that is omitted.
   std::function<Status(const std::string& path, const std::string& defect)> handle_defect;
+  // A file that a purge has removed from the previous import is omitted, and its path reported.
+  std::set<Hash> purged_content_ids;
+  std::function<void(const std::string& path)> report_purged_file;
 };
 
 // Yields the tree of `root`. It takes from context.base the checkpoints, and the nested catalogs
