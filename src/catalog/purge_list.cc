@@ -32,6 +32,13 @@ StatusOr<EntryPtr> FindDirectory(const TreeReader& reader, const Manifest& manif
   return entry != nullptr && entry->is_directory() ? entry : nullptr;
 }
 
+bool HasFileAttributes(const Listing& listing) {
+  return std::ranges::any_of(listing.entries(), [](const Entry& entry) {
+    return entry.is_directory() ? HasFileAttributes(*entry.listing)
+                                : !entry.GetMetadata().attributes.empty();
+  });
+}
+
 StatusOr<Entry> LoadOrCreateRoot(const TreeReader& reader, const Manifest& manifest) {
   if (manifest.purge_list.size == 0) return MakeDirectoryEntry("");
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(manifest.purge_list));
@@ -113,6 +120,15 @@ StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manife
   return extent;
 }
 
+StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
+                                         const ObjectRef& catalog) {
+  ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, catalog.hash));
+  if (!is_purged) return nullptr;
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef redacted, index.GetReplacedObject(catalog.hash));
+  return reader.LoadCatalog(redacted);
+}
+
 StatusOr<std::string> GetInventoryId(const TreeReader& reader, const Manifest& manifest) {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
                           FindDirectory(reader, manifest, kInventoryDirectory));
@@ -140,6 +156,11 @@ bool IsMetadataObject(std::string_view bytes) {
   return std::ranges::any_of(
       std::array{ObjectKind::kCatalog, ObjectKind::kExtentPage, ObjectKind::kKeyList},
       [&](ObjectKind kind) { return ListReferences(kind, bytes).ok(); });
+}
+
+bool MayHoldPurgedData(std::string_view bytes) {
+  const StatusOr<ListingPtr> listing = DecodeCatalog(bytes);
+  return listing.ok() ? HasFileAttributes(**listing) : !IsMetadataObject(bytes);
 }
 
 Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,

@@ -32,6 +32,11 @@ StatusOr<bool> IsPackPurged(const TreeReader& reader, const Manifest& manifest, 
 // purged and its bytes are not.
 StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manifest, Extent extent);
 
+// A purge withdraws the catalogs that hold a purged file's attributes like packs. Returns the copy
+// of `catalog` without them, or null if it is not withdrawn.
+StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
+                                         const ObjectRef& catalog);
+
 // The objects that the latest purge has searched or written. It could not search any other, such as
 // a pack that it had collected, so each server deletes those once, unless its manifest reaches
 // them.
@@ -43,6 +48,8 @@ StatusOr<Inventory> LoadInventory(const TreeReader& reader, const Manifest& mani
 
 // Whether `bytes` are a catalog, an extent page or a key list, none of which holds file content.
 bool IsMetadataObject(std::string_view bytes);
+// Whether `bytes` are a pack, or a catalog in which a file has extended attributes.
+bool MayHoldPurgedData(std::string_view bytes);
 
 // Adds `added_packs` to the purge list of `manifest`, then removes `removed_packs`, and updates
 // `manifest.revision_index`. Replaces the inventory unless `inventory` is empty. The caller sets

@@ -23,6 +23,19 @@ constexpr char kRunTimeLink[] = "run-time";
 // Zero-padded, so that names sort as numbers do.
 std::string GetRevisionName(uint64_t revision) { return fmt::format("{:020}", revision); }
 
+// A file that uses `object` as its pack makes every version keep it without decoding it.
+StatusOr<Entry> MakeRetainingFile(const ObjectLoader& loader, const ObjectRef& object) {
+  const auto size = static_cast<uint32_t>(std::min<uint64_t>(object.size, kMaxBlockContentBytes));
+  Hash hash = object.hash;
+  if (size < object.size) {
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, loader(object));
+    hash = ComputeHash(std::string_view(bytes).substr(0, size));
+  }
+  return Entry{.size = size,
+               .content_hash = hash,
+               .extents = {{BlockRef{object, 0, size, size, hash}, 0, size}}};
+}
+
 Entry MakeTreeEntry(const ObjectRef& root, const Listing& root_listing) {
   Entry tree = MakeDirectoryEntry("tree");
   tree.listing = Listing::FromShards({MakeShard(root, root_listing)});
@@ -345,17 +358,35 @@ Status RevisionIndex::RetainReplacedObjects(const ObjectLoader& loader, const Ob
                                             const std::set<ObjectRef>& objects) {
   EditBatch batch;
   for (const ObjectRef& object : objects) {
-    // A file that uses `object` as its pack makes every version keep it without decoding it.
-    const auto size = static_cast<uint32_t>(std::min<uint64_t>(object.size, kMaxBlockContentBytes));
-    Hash hash = object.hash;
-    if (size < object.size) {
-      ZENITH_ASSIGN_OR_RETURN(const std::string bytes, loader(object));
-      hash = ComputeHash(std::string_view(bytes).substr(0, size));
-    }
+    ZENITH_ASSIGN_OR_RETURN(Entry file, MakeRetainingFile(loader, object));
     batch.AddEdit({kReplacedDirectory, GetRevisionName(last_revision), object.hash.ToHex()},
-                  Entry{.size = size,
-                        .content_hash = hash,
-                        .extents = {{BlockRef{object, 0, size, size, hash}, 0, size}}});
+                  std::move(file));
+  }
+  ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).ApplyBatch(root_, batch));
+  return OkStatus();
+}
+
+Status RevisionIndex::SubstituteReplacedObjects(const ObjectLoader& loader,
+                                                const ObjectWriter& writer,
+                                                const std::map<Hash, ObjectRef>& substitutes) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr replaced, FindEntry({kReplacedDirectory}));
+  if (replaced == nullptr || substitutes.empty()) return OkStatus();
+  std::vector<std::pair<TreePath, ObjectRef>> changes;
+  const auto visit = [&](const Entry& purge) {
+    return reader_->ListDirectory(purge, 0, [&](const Entry& file) {
+      for (const Extent& extent : file.extents) {
+        const auto found = substitutes.find(extent.block.value_or(BlockRef()).pack.hash);
+        if (found == substitutes.end()) continue;
+        changes.emplace_back(TreePath{kReplacedDirectory, purge.name, file.name}, found->second);
+      }
+      return true;
+    });
+  };
+  ZENITH_RETURN_IF_ERROR(VisitChildren(kReplacedDirectory, UINT64_MAX, visit));
+  EditBatch batch;
+  for (const auto& [path, object] : changes) {
+    ZENITH_ASSIGN_OR_RETURN(Entry file, MakeRetainingFile(loader, object));
+    batch.AddEdit(path, std::move(file));
   }
   ZENITH_ASSIGN_OR_RETURN(root_, TreeEditor(*reader_, writer, {}).ApplyBatch(root_, batch));
   return OkStatus();

@@ -124,6 +124,10 @@ class RevisionIndex {
   // revision up to `last_revision` is retained. Running jobs still load them after a purge.
   Status RetainReplacedObjects(const ObjectLoader& loader, const ObjectWriter& writer,
                                uint64_t last_revision, const std::set<ObjectRef>& objects);
+  // Retains the values of `substitutes` instead of the replaced objects that its keys name.
+  // GetReplacedObject then returns them for those hashes.
+  Status SubstituteReplacedObjects(const ObjectLoader& loader, const ObjectWriter& writer,
+                                   const std::map<Hash, ObjectRef>& substitutes);
 
   // Returns the reference for Manifest::revision_index.
   StatusOr<ObjectRef> Write(const ObjectWriter& writer) const;

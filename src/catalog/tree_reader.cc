@@ -49,9 +49,14 @@ void AppendOverlapping(std::span<const Extent> extents, uint64_t position, uint6
 
 StatusOr<ListingPtr> TreeReader::LoadCatalog(const ObjectRef& catalog) const {
   if (auto cached = FindDecoded<ListingPtr>(*cache_, catalog)) return cached;
-  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadVerifiedObject(loader_, catalog));
-  StatusOr<ListingPtr> listing = DecodeCatalog(bytes);
-  if (!listing.ok()) return AddContext(listing.status(), GetObjectPath(catalog.hash));
+  const StatusOr<std::string> bytes = LoadVerifiedObject(loader_, catalog);
+  if (!bytes.ok() && !catalog_fallback_) return bytes.status();
+  StatusOr<ListingPtr> listing =
+      bytes.ok() ? DecodeCatalog(*bytes) : catalog_fallback_(catalog, bytes.status());
+  if (!listing.ok()) {
+    return bytes.ok() ? AddContext(listing.status(), GetObjectPath(catalog.hash))
+                      : listing.status();
+  }
   cache_->Insert(catalog, *listing, EstimateMemoryBytes(**listing));
   return listing;
 }

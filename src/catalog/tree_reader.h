@@ -41,14 +41,21 @@ class TreeReader {
   // May replace the results of GetExtents by extents with the same bytes.
   using Relocator = std::function<Status(const TreeReader& reader, std::span<FileExtent> extents)>;
 
+  // Is called for a catalog that failed to load with `error`, and returns its listing or an error.
+  // See LoadRedactedCatalog.
+  using CatalogFallback =
+      std::function<StatusOr<ListingPtr>(const ObjectRef& catalog, const Status& error)>;
+
   explicit TreeReader(
       ObjectLoader loader,
       std::shared_ptr<CatalogCache> cache = std::make_shared<CatalogCache>(kDefaultCacheBytes),
-      Relocator relocator = nullptr, WalkBudget* walk_budget = nullptr)
+      Relocator relocator = nullptr, WalkBudget* walk_budget = nullptr,
+      CatalogFallback catalog_fallback = nullptr)
       : loader_(std::move(loader)),
         cache_(std::move(cache)),
         relocator_(std::move(relocator)),
-        walk_budget_(walk_budget) {}
+        walk_budget_(walk_budget),
+        catalog_fallback_(std::move(catalog_fallback)) {}
 
   // Returns the top listing of a catalog.
   StatusOr<ListingPtr> LoadCatalog(const ObjectRef& catalog) const;
@@ -91,6 +98,7 @@ class TreeReader {
   std::shared_ptr<CatalogCache> cache_;
   Relocator relocator_;
   WalkBudget* walk_budget_;
+  CatalogFallback catalog_fallback_;
 };
 
 }  // namespace zenith

@@ -33,8 +33,8 @@ StatusOr<std::vector<Hash>> ListUnscannedPacks(Repository& repository, const Man
   std::vector<Hash> packs;
   for (const Hash& hash : stored_objects) {
     if (inventory.contains(GetHashPrefix(hash)) || walker.HasVisited(hash)) continue;
-    // A collection marks from retired manifests, so their catalogs must stay.
-    if (!IsMetadataObject(repository.objects().ReadUnverified(hash).value_or(""))) {
+    // A collection marks from retired manifests, so their other catalogs stay.
+    if (MayHoldPurgedData(repository.objects().ReadUnverified(hash).value_or(""))) {
       packs.push_back(hash);
     }
   }

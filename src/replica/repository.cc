@@ -272,7 +272,7 @@ Status Repository::StoreFetchedObject(const Hash& hash, std::string_view bytes,
     if (objects_->IsCorrupt(hash)) RequestPurgeSweep();  // It removes the mark and the file.
     return AbortedError("pack {} is purged", hash);
   }
-  if ((!is_listed.ok() || manifest.purge_list != purge_list) && !IsMetadataObject(bytes)) {
+  if ((!is_listed.ok() || manifest.purge_list != purge_list) && MayHoldPurgedData(bytes)) {
     return is_listed.ok() ? AbortedError("a purge has overlapped the download of pack {}", hash)
                           : AbortedError("pack {} may be purged, and the list is unreadable: {}",
                                          hash, is_listed.status());

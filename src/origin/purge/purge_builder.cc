@@ -42,12 +42,18 @@ PurgeBuilder::PurgeBuilder(ObjectLoader loader, ObjectWriter writer, ObjectStore
       writer_(std::bind_front(&PackPurger::WriteObject, &packs_)),
       request_(request),
       reader_(loader_),
-      packs_(loader_, reader_, objects, std::move(writer), request, std::move(copies)) {}
+      objects_(objects),
+      packs_(loader_, reader_, objects, std::move(writer), request, std::move(copies)),
+      redactor_(objects, writer_, request.content_hashes) {}
 
 StatusOr<PurgeReport> PurgeBuilder::Prepare(const Manifest& head,
                                             const std::stop_token& stop_token) {
   ZENITH_RETURN_IF_ERROR(packs_.ScanNewObjects(stop_token));
   ZENITH_ASSIGN_OR_RETURN(const PurgeDraft draft, RewriteRevisions(head));
+  if (!request_.dry_run && head.format_version >= 2) {
+    ZENITH_ASSIGN_OR_RETURN(std::vector<Hash> hashes, objects_.ListAllObjects());
+    ZENITH_RETURN_IF_ERROR(redactor_.RedactCatalogs(std::move(hashes), stop_token));
+  }
   return draft.report;
 }
 
@@ -80,14 +86,21 @@ StatusOr<PurgeDraft> PurgeBuilder::Finish(const Manifest& head) {
   ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader_, draft.manifest.revision_index));
   ZENITH_RETURN_IF_ERROR(
       index.RetainReplacedObjects(loader_, writer_, head.revision, trees_->replaced_objects()));
+  std::vector<Hash> replaced_hashes;
+  for (const ObjectRef& object : trees_->replaced_objects()) replaced_hashes.push_back(object.hash);
+  ZENITH_RETURN_IF_ERROR(redactor_.RedactCatalogs(std::move(replaced_hashes), {}));
+  ZENITH_RETURN_IF_ERROR(
+      index.SubstituteReplacedObjects(loader_, writer_, redactor_.redacted_catalogs()));
+  PurgedPacks purged_objects = packs_.ListPurgedPacks();
+  for (const auto& [hash, redacted] : redactor_.redacted_catalogs()) purged_objects[hash];
   ZENITH_ASSIGN_OR_RETURN(draft.manifest.revision_index, index.Write(writer_));
   ZENITH_RETURN_IF_ERROR(
       RecordPurgedContent(reader_, writer_, request_.content_hashes, draft.manifest));
   std::vector<HashPrefix> prefixes(packs_.inventory().begin(), packs_.inventory().end());
   std::ranges::sort(prefixes);
   // A new pack may have the bytes of one that this or an earlier purge has listed.
-  ZENITH_RETURN_IF_ERROR(EditPurgeList(reader_, writer_, packs_.ListPurgedPacks(),
-                                       packs_.ListNewPacks(), prefixes, draft.manifest));
+  ZENITH_RETURN_IF_ERROR(EditPurgeList(reader_, writer_, purged_objects, packs_.ListNewPacks(),
+                                       prefixes, draft.manifest));
   return draft;
 }
 
@@ -108,13 +121,12 @@ Status ReconcilePurgeList(const ObjectLoader& loader, const Repository& reposito
   std::vector<Hash> packs;
   const auto visit = [&](const Reference& next) -> StatusOr<std::vector<Reference>> {
     if (const auto* shards = checked_catalogs.FindShards(next, manifest)) return *shards;
-    if (next.kind != ObjectKind::kPack) {
-      ZENITH_ASSIGN_OR_RETURN(const std::string bytes, load_object(next.object));
-      return ListReferences(next.kind, bytes);
-    }
+    // The list also has the catalogs with a purged file's attributes.
     ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, next.object.hash));
     if (is_purged) packs.push_back(next.object.hash);
-    return std::vector<Reference>();
+    if (next.kind == ObjectKind::kPack) return std::vector<Reference>();
+    ZENITH_ASSIGN_OR_RETURN(const std::string bytes, load_object(next.object));
+    return ListReferences(next.kind, bytes);
   };
   ZENITH_RETURN_IF_ERROR(
       ObjectWalker(/*max_threads=*/1)

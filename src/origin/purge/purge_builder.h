@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "origin/purge/catalog_redactor.h"
 #include "origin/purge/pack_purger.h"
 #include "origin/purge/tree_rewriter.h"
 #include "origin/revision_builder.h"
@@ -42,7 +43,9 @@ class PurgeBuilder {
   const ObjectWriter writer_;
   const PurgeRequest& request_;
   const TreeReader reader_;
+  ObjectStore& objects_;
   PackPurger packs_;
+  CatalogRedactor redactor_;
   std::unique_ptr<TreeRewriter> trees_;
   // Of all rounds, because the new packs keep a file's bytes even if its revisions expire.
   SharingPaths sharing_paths_;

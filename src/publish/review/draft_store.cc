@@ -1,5 +1,6 @@
 #include "publish/review/draft_store.h"
 
+#include "catalog/purge_list.h"
 #include "publish/spool_file.h"
 #include "publish/tuning.h"
 
@@ -7,7 +8,17 @@ namespace zenith {
 
 DraftStore::DraftStore(OriginClient& origin)
     : origin_(origin),
-      reader_(std::bind_front(&DraftStore::LoadObject, this)),
+      reader_(std::bind_front(&DraftStore::LoadObject, this),
+              std::make_shared<CatalogCache>(TreeReader::kDefaultCacheBytes), nullptr, nullptr,
+              [this](const ObjectRef& catalog, const Status& error) -> StatusOr<ListingPtr> {
+                if (!absl::IsNotFound(error)) return error;
+                // A transaction reads the tree from before a purge.
+                const TreeReader reader(std::bind_front(&DraftStore::LoadObject, this),
+                                        reader_.cache());
+                const ListingPtr listing =
+                    LoadRedactedCatalog(reader, origin_.base_manifest(), catalog).value_or(nullptr);
+                return listing != nullptr ? listing : StatusOr<ListingPtr>(error);
+              }),
       writer_(std::bind_front(&DraftStore::KeepObject, this)) {}
 
 StatusOr<EntryPtr> DraftStore::LookUpBase(const TreePath& path) const {

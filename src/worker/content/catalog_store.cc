@@ -19,7 +19,17 @@ CatalogStore::CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cac
       pool_(pool),
       relocator_(relocator),
       store_(store),
-      blocking_reader_([this](const ObjectRef& object) { return WaitForObject(object); }, cache_),
+      blocking_reader_([this](const ObjectRef& object) { return WaitForObject(object); }, cache_,
+                       nullptr, nullptr,
+                       [this](const ObjectRef& catalog, const Status& error) {
+                         StatusOr<ListingPtr> listing = error;
+                         if (!absl::IsNotFound(error)) return listing;
+                         RunSynchronously(FetchPriority::kDemand, [&](LoadContext& loads) {
+                           listing = RelocateCatalog(catalog, error, loads);
+                           return listing.status();
+                         }).IgnoreError();
+                         return listing;
+                       }),
       local_reader_(
           [this](const ObjectRef& object) -> StatusOr<std::string> {
             if (blocks_.Locate(MakeWholeObjectBlock(object)) != BlockStore::Location::kLocal) {
@@ -79,6 +89,15 @@ bool CatalogStore::MayBePurged(const Hash& pack) const {
   return relocator_ != nullptr && relocator_->MayBePurged(prefetching_reader_, pack);
 }
 
+StatusOr<ListingPtr> CatalogStore::RelocateCatalog(const ObjectRef& catalog, const Status& error,
+                                                   LoadContext& loads) {
+  if (relocator_ == nullptr || IsPending(error)) return error;
+  const TreeReader reader(
+      [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
+      cache_);
+  return relocator_->RelocateCatalog(reader, catalog, error, loads);
+}
+
 TreeReader CatalogStore::MakeReader(LoadContext& loads) {
   return TreeReader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
@@ -89,6 +108,10 @@ TreeReader CatalogStore::MakeReader(LoadContext& loads) {
         }
         return relocator_ ? relocator_->RelocateExtents(reader, prefetching_reader_, extents, loads)
                           : OkStatus();
+      },
+      /*walk_budget=*/nullptr,
+      [this, &loads](const ObjectRef& catalog, const Status& error) -> StatusOr<ListingPtr> {
+        return RelocateCatalog(catalog, error, loads);
       });
 }
 

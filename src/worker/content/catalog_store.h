@@ -55,6 +55,9 @@ class CatalogStore {
   const TreeReader& prefetching_reader() const { return prefetching_reader_; }
 
  private:
+  StatusOr<ListingPtr> RelocateCatalog(const ObjectRef& catalog, const Status& error,
+                                       LoadContext& loads);
+
   BlockStore& blocks_;
   const std::shared_ptr<CatalogCache> cache_;
   ThreadPool& pool_;

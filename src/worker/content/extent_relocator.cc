@@ -24,19 +24,33 @@ StatusOr<std::optional<Extent>> FindRetainedExtent(const TreeReader& reader,
 
 }  // namespace
 
+bool ExtentRelocator::IsRefreshPending(LoadContext& loads) {
+  const auto refresh = [this]() -> StatusOr<bool> { return source_.refresh().ok(); };
+  const auto try_submit = std::bind_front(&ThreadPool::TrySubmit, &refresh_pool_);
+  return !loads.HasTransientFailure() && loads.priority() == FetchPriority::kDemand &&
+         IsPending(loads.AwaitTask<bool>("a refresh", try_submit, refresh).status());
+}
+
+StatusOr<ListingPtr> ExtentRelocator::RelocateCatalog(const TreeReader& reader,
+                                                      const ObjectRef& catalog, const Status& error,
+                                                      LoadContext& loads) {
+  std::shared_ptr<const VerifiedManifest> verified = source_.get_manifest();
+  // Format 1 has no attributes.
+  if (verified == nullptr || verified->manifest.format_version < 2) return error;
+  if (absl::IsNotFound(error) && IsRefreshPending(loads)) return MakePendingError();
+  verified = source_.get_manifest();
+  const StatusOr<ListingPtr> listing =
+      LoadRedactedCatalog(loads.HasTransientFailure() ? source_.make_cache_reader(loads) : reader,
+                          verified->manifest, catalog);
+  return IsPending(listing.status()) || listing.value_or(nullptr) != nullptr ? listing : error;
+}
+
 Status ExtentRelocator::RelocateExtents(const TreeReader& reader,
                                         const TreeReader& prefetching_reader,
                                         std::span<FileExtent> extents, LoadContext& loads) {
   const auto has_failed = [&](const FileExtent& item) { return HasFailedLoad(item, loads); };
-  if (std::ranges::any_of(extents, has_failed)) {
-    // The servers may have deleted the pack before this worker has adopted the purge.
-    const auto refresh = [this]() -> StatusOr<bool> { return source_.refresh().ok(); };
-    const auto try_submit = std::bind_front(&ThreadPool::TrySubmit, &refresh_pool_);
-    if (!loads.HasTransientFailure() && loads.priority() == FetchPriority::kDemand &&
-        IsPending(loads.AwaitTask<bool>("a refresh", try_submit, refresh).status())) {
-      return MakePendingError();
-    }
-  }
+  if (std::ranges::any_of(extents, has_failed) && IsRefreshPending(loads))
+    return MakePendingError();
   const std::shared_ptr<const VerifiedManifest> verified = source_.get_manifest();
   const Manifest& manifest = verified->manifest;
   if (manifest.purge_revision == 0) return OkStatus();

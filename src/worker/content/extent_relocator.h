@@ -38,12 +38,19 @@ class ExtentRelocator {
   Status RelocateExtents(const TreeReader& reader, const TreeReader& prefetching_reader,
                          std::span<FileExtent> extents, LoadContext& loads);
 
+  // A TreeReader::CatalogFallback for the catalogs that a purge has withdrawn. `reader` loads
+  // through `loads`.
+  StatusOr<ListingPtr> RelocateCatalog(const TreeReader& reader, const ObjectRef& catalog,
+                                       const Status& error, LoadContext& loads);
+
   // False only if `reader` shows that the adopted purge list lacks `pack`.
   bool MayBePurged(const TreeReader& reader, const Hash& pack) const;
 
   void Stop() { refresh_pool_.WaitUntilIdle(); }
 
  private:
+  // The servers may have deleted an object before this worker has adopted the purge.
+  bool IsRefreshPending(LoadContext& loads);
   // An earlier read may have cached the bytes of `extent` in the block that an earlier purge list
   // names. Returns that extent, or kNotFound. Fetches nothing.
   StatusOr<Extent> FindCachedRelocation(const Extent& extent, LoadContext& loads) const;

@@ -1,0 +1,104 @@
+"""A purge also removes the file's extended attributes, and keeps those of other files."""
+
+import os
+
+import pytest
+
+from harness import run_zenith, wait_until, write_tree
+from harness.fault_relay import COMMIT_REQUEST_TYPE, FaultRelay
+from harness.repositories import check_directory
+from harness.stored_copies import list_copies
+from harness.transactions import (  # noqa: F401 (fixtures)
+    create_work_parent, keep_work, mount_release, read_published, run_transaction)
+from test_purge import (
+    SECRET, assert_no_copies, collect_garbage, get_revision_path, list_servers, purge, start_job,
+)
+
+NAME = "user.xdg.origin.url"
+TOKENS = [b"https://example.org/?token=" + os.urandom(16).hex().encode() for _ in range(3)]
+
+
+@pytest.fixture
+def source(tmp_path):
+    """The files with attributes are in a catalog that a mount loads only when it is used."""
+    files = {f"data/file{index}": f"content {index}" for index in range(3)}
+    directory = write_tree(tmp_path / "source", files)
+    for index, token in enumerate(TOKENS):
+        os.setxattr(directory / f"data/file{index}", NAME, token)
+    for index in range(5000):
+        (directory / f"data/link{index}").symlink_to(os.urandom(20).hex())
+    return directory
+
+
+def test_job_reads_the_other_files_of_a_catalog_after_two_purges(running_cluster, source):
+    cluster = running_cluster
+    revision = cluster.publish(source, "app")["revision"]
+    assert os.getxattr(cluster.start_mount().path / "app/data/file0", NAME) == TOKENS[0]
+    mount = cluster.start_mount("--no-prefetch")
+    with start_job(mount, revision) as read_file:
+        for index in range(2):
+            purge(cluster, f"app/data/file{index}", "--timeout=2m")
+            assert_no_copies(list_servers(cluster), TOKENS[index])
+        collect_garbage(cluster)
+        assert not list_copies(mount.cache_directory, TOKENS[2])
+        assert read_file("app/data/file2") == b"content 2"
+    assert os.getxattr(get_revision_path(mount, revision) / "app/data/file2", NAME) == TOKENS[2]
+    assert check_directory(cluster, cluster.replicas[0])["damaged"] == 0
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_attributes_of_an_expired_file_are_purged(running_cluster, source, is_collected):
+    cluster = running_cluster
+    cluster.publish(source, "app")
+    cluster.run_publisher_command("rm", "app")
+    for _ in range(2):
+        cluster.run_publisher_command("gc", "--keep=0", *["--grace=0"] * is_collected)
+    assert list_copies(cluster.replicas[0].directory, TOKENS[0])
+    purge(cluster, "--content", source / "data/file0", "--timeout=2m")
+    assert_no_copies(list_servers(cluster), TOKENS[0])
+
+
+def test_catalog_that_is_published_again_is_cached_and_can_be_purged_again(running_cluster, source):
+    cluster = running_cluster
+    cluster.publish(source, "app")
+    purge(cluster, "app/data/file0", "--timeout=2m")
+    cluster.publish(source, "again")
+    purge(cluster, "--timeout=2m")
+    assert os.getxattr(cluster.start_mount().path / "again/data/file0", NAME) == TOKENS[0]
+    wait_until(lambda: list_copies(cluster.proxies[0].directory, TOKENS[0]), "the cached catalog")
+    purge(cluster, "again/data/file0", "--timeout=2m")
+    assert_no_copies(list_servers(cluster), TOKENS[0])
+
+
+def test_transaction_from_before_the_purge_is_rebased(cluster, release, source):
+    cluster.mounts[0].wait_for_revision(cluster.publish(source, "other")["revision"])
+    secret_source = write_tree(cluster.directory / "secret", {"licence": SECRET})
+    os.setxattr(secret_source / "licence", NAME, TOKENS[0])
+    cluster.mounts[0].wait_for_revision(cluster.publish(secret_source, "secret")["revision"])
+    option = keep_work(cluster, release, "echo 1 >new")
+    purge(cluster, "other/data/file0", "secret/licence", "--timeout=2m")
+    cluster.mounts[0].wait_for_revision(cluster.origin.get_revision())
+    run_transaction(cluster, release, "true", *option, "--rebase")
+    assert read_published(cluster, "new") == "1\n"
+    assert_no_copies([cluster.origin], TOKENS[0])
+
+
+def test_mounts_and_a_publish_continue_across_the_purge(running_cluster, source):
+    cluster = running_cluster
+    cluster.publish(source, "app", "--tag", "production")
+    live_mount, tag_mount = (cluster.start_mount("--no-prefetch", *options)
+                             for options in ([], ["--tag", "production"]))
+    other_source = write_tree(cluster.directory / "other", {"file": "other"})
+    with FaultRelay(cluster.origin.port) as relay:
+        def purge_before_commit(forward):
+            purge(cluster, "app/data/file0", "--timeout=2m")
+            return forward()
+
+        relay.intercept_once(COMMIT_REQUEST_TYPE, purge_before_commit)
+        run_zenith("publish", relay.url, other_source, "--path=app/other",
+                   "--key", cluster.publisher_key)
+    live_mount.wait_for_revision(cluster.origin.get_revision())
+    assert (live_mount.path / "app/other/file").read_text() == "other"
+    for mount in (live_mount, tag_mount):
+        assert os.getxattr(mount.path / "app/data/file1", NAME) == TOKENS[1]
+    assert_no_copies(list_servers(cluster), TOKENS[0])
