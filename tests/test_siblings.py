@@ -2,8 +2,10 @@
 
 import contextlib
 import itertools
+import os
 import random
 import shutil
+import subprocess
 import signal
 import urllib.error
 import urllib.request
@@ -141,3 +143,22 @@ def test_a_purge_erases_both_copies(cluster):
     wait_until(lambda: all(list_copies(proxy.directory, SECRET) for proxy in proxies), "two copies")
     purge(cluster, "app/licence", "--timeout=2m")
     assert_no_copies(proxies, SECRET)
+
+
+def test_sibling_that_answers_during_a_slow_start_causes_no_crash(cluster, wan):
+    proxies = start_site(cluster, wan, 2)
+    for _ in range(2):
+        run_job(cluster, wan)
+    wait_for_copies(cluster, wan, list_fetched_packs(cluster, wan))
+    proxies[0].stop()
+    # The proxy's start blocks until this FIFO has a writer.
+    list_path = proxies[0].directory / "repositories"
+    list_path.unlink(missing_ok=True)
+    os.mkfifo(list_path)
+    with subprocess.Popen(["sh", "-c", 'sleep 1; : >"$0"', list_path]) as writer:
+        try:
+            proxies[0].start()
+        finally:
+            writer.kill()
+    run_job(cluster, wan)
+    assert proxies[0].is_running()

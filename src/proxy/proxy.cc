@@ -315,12 +315,13 @@ class SiteProxy final : public Proxy {
   MissCollapser misses_{&parts_, object_client_.get(), &siblings_, &shared_objects_, &manifests_};
   PartFetcher fetcher_;
   ObjectServer objects_;
-  SiblingFollower sibling_follower_{
-      siblings_, shared_objects_, parts_,
-      fetcher_,  *client_,        [this](const std::string& url) { FollowIfAllowed(url); }};
   RepositoryList repositories_;
   SiteTraces traces_;
   PurgeFollower purges_;
+  // It polls from its constructor on, and a reply can reach every member above.
+  SiblingFollower sibling_follower_{
+      siblings_, shared_objects_, parts_,
+      fetcher_,  *client_,        [this](const std::string& url) { FollowIfAllowed(url); }};
   const HttpHandler handle_presence_query_ =
       MakeBlockingHandler(std::bind_front(&SiteProxy::CountAbsentObjects, this), 2);
   std::unique_ptr<HttpServer> server_;
