@@ -172,6 +172,8 @@ def publish_release(node, version):
     source = node.cluster.directory / version
     (source / "data").mkdir(parents=True)
     (source / "data/file").write_text(f"{version}\n")
+    (source / "other/data").mkdir(parents=True)
+    (source / "other/data/added").write_text("constant\n")
     (source / "constant").write_text("constant\n")
     (source / "run").write_text(f"#!/bin/sh\necho {version}\n")
     (source / "run").chmod(0o755)
@@ -211,6 +213,8 @@ TRANSFERS_OF_CHANGED_FILES = {
     "symlink": "transfer_input_files=job, link/data/file\narguments=file",
     "directory": "transfer_input_files=/mnt/sw/release/data\narguments=data/file",
     "content": "transfer_input_files=/mnt/sw/release/data/\narguments=file",
+    "merged": "transfer_input_files=/mnt/sw/release/data, /mnt/sw/release/other/data\n"
+              "arguments=data/file",
     "relative": "initialdir=/mnt/sw\npreserve_relative_paths=true\n"
                 "transfer_input_files=release/data/file\narguments=release/data/file",
 }
@@ -225,6 +229,19 @@ def test_job_does_not_start_with_transferred_files_of_another_revision(node):
     outputs = run_transfer_jobs(node, TRANSFERS_OF_CHANGED_FILES, starter_revision=2)
     for name, output in outputs.items():
         assert output.startswith("zenith: cannot pin the job: HTCondor has transferred"), name
+
+
+def test_job_starts_although_its_own_input_has_replaced_a_transferred_file(node):
+    node.run("mkdir overrides; echo own >overrides/file")
+    inputs = "arguments=file\ntransfer_input_files=/mnt/sw/release/data/"
+    outputs = run_transfer_jobs(node, {
+        "directory": f"{inputs}, overrides/",
+        "url": f"{inputs}, file:///mnt/shared/file",
+        "pre_command": f'{inputs}\n+PreCmd="/bin/sed"\n+PreArguments="-i s/new/own/ file"',
+    }, starter_revision=3)
+    assert outputs["url"] == "wrapped own"
+    for name in ("directory", "pre_command"):
+        assert outputs[name].startswith("wrapped own zenith: warning: the copy of"), name
 
 
 def test_job_does_not_start_with_spooled_files_of_another_revision(node):
@@ -266,6 +283,23 @@ def test_parallel_job_with_a_post_command_is_refused_at_submission(node):
     assert node.run("condor_q -allusers -autoformat PostCmd") == "undefined"
     submit_job("vanilla", post_command + "queue\n")
     submit_job("vanilla", "queue\n" + post_command + "queue\n")
+
+
+def test_job_s_libraries_and_locale_do_not_reach_the_wrapper(node):
+    node.run("mkdir libraries; echo invalid >libraries/libtinfo.so.6")
+    variables = {"LD_LIBRARY_PATH": "/mnt/shared/libraries", "LC_ALL": "absent", "PS1": "prompt"}
+    start_htcondor(node)
+    environment = " ".join(f"{name}={value}" for name, value in variables.items())
+    (node.shared_directory / "job.submit").write_text(
+        f'environment="{environment}"\ntransfer_executable=false\nqueue\n')
+    node.run("""
+        $AS_USER condor_submit executable=/usr/bin/env output=job.out error=job.err log=job.log \\
+            job.submit
+        condor_wait job.log
+    """)
+    words = node.run("cat job.out").split()
+    assert set(environment.split()) <= set(words) and node.run("cat job.err") == ""
+    assert not any(word.startswith(("ZENITH_JOB_", "LD_PRELOAD")) for word in words)
 
 
 def test_worker_with_a_dead_mount_leaves_the_pool_and_its_job_stays_in_the_queue(node):

@@ -402,7 +402,9 @@ def test_queued_job_runs_the_batch_script_of_its_own_revision(nodes):
     constant_script = f"#!/bin/sh\n{READ}\n"
     publish_scripts("old", constant=constant_script, removed="#!/bin/sh\necho ran\n")
     first.write_script("own", "echo own")
+    first.run("cp /mnt/sw/app/job copy; printf 'PATH=/usr/bin\\0' >variables")
     commands = {
+        "copy": "copy /mnt/sw/app/job", "file": "--export-file variables /mnt/sw/app/job",
         "path": "--export NONE /mnt/sw/app/job", "search": "job", "input": "</mnt/sw/app/job",
         "constant": "/mnt/sw/app/constant", "own": "own /mnt/sw/app/job",
         "removed": "/mnt/sw/app/removed",
@@ -415,7 +417,7 @@ def test_queued_job_runs_the_batch_script_of_its_own_revision(nodes):
     wait_until(lambda: first.run("squeue --noheader") == "")
     assert {name: first.run(f"cat {name}.out") for name in commands} == {
         "path": "new new", "search": "new new", "input": "new new", "constant": "new",
-        "own": "own", "removed": "",
+        "own": "own", "removed": "", "copy": "old new", "file": "new new",
     }
     assert "/mnt/sw/app/job differs in the job's revision" in first.run("cat path.err")
     assert "lacks the batch script /mnt/sw/app/removed" in first.run("cat removed.err")

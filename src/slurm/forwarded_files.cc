@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -247,10 +248,14 @@ std::string DescribeBatchScripts() {
   }
   paths.push_back(std::filesystem::read_symlink("/proc/self/fd/0", error));
   std::ostringstream description;
+  std::set<std::string> checksums;
   for (const std::string& path : paths) {
-    if (!FindZenithMount(path) || !IsScript(path)) continue;
+    if (!IsScript(path)) continue;
+    const std::string checksum = ComputeChecksum(path);
+    // The script precedes its arguments, of which one may be the original of the user's copy.
+    if (!checksums.insert(checksum).second || !FindZenithMount(path)) continue;
     description << EscapeMountField(std::filesystem::absolute(path, error).string()) << ' '
-                << ComputeChecksum(path) << ' ';
+                << checksum << ' ';
   }
   return description.str();
 }

@@ -229,9 +229,14 @@ std::optional<std::string> SelectStepPins(spank_t spank, const char* zenith_path
   if (const Pins readable = GetReadablePins(pins); !readable.empty())
     step.watcher.Start({zenith_path, "pins", "--watch", FormatPins(readable).c_str()});
   if (!IsBatchStep(spank)) step.forwarded_files = GetJobVariable(spank, kForwardedFilesVariable);
-  if (IsBatchStep(spank)) step.batch_scripts = GetJobVariable(spank, kBatchScriptsVariable);
+  // With --export-file, sbatch passes on only the variables of the job control environment.
+  const std::string control_variable = std::string("SLURM_SPANK_") + kBatchScriptsVariable;
+  for (const char* name : {kBatchScriptsVariable, control_variable.c_str()}) {
+    if (IsBatchStep(spank) && step.batch_scripts.empty())
+      step.batch_scripts = GetJobVariable(spank, name);
+    spank_unsetenv(spank, name);
+  }
   spank_unsetenv(spank, kForwardedFilesVariable);
-  spank_unsetenv(spank, kBatchScriptsVariable);
   spank_unsetenv(spank, kCallerPinsVariable);
   spank_unsetenv(spank, kLastNodeVariable);
   spank_unsetenv(spank, kSilentNodeVariable);
@@ -321,7 +326,10 @@ int slurm_spank_init_post_opt(spank_t spank, int argument_count, char** argument
     zenith::InitializeStep(spank, zenith::GetZenithPath(argument_count, arguments));
   } else if (std::strcmp(program_invocation_short_name, "sbatch") == 0) {
     zenith::WarnAboutSubmitterPins(spank);
-    setenv(zenith::kBatchScriptsVariable, zenith::DescribeBatchScripts().c_str(), 1);
+    const std::string scripts = zenith::DescribeBatchScripts();
+    setenv(zenith::kBatchScriptsVariable, scripts.c_str(), 1);
+    if (!scripts.empty())
+      spank_job_control_setenv(spank, zenith::kBatchScriptsVariable, scripts.c_str(), 1);
   } else {
     zenith::PrepareTaskEnvironment(spank);
   }

@@ -28,6 +28,7 @@ int spank_remote(spank_t spank);
 int spank_get_item(spank_t spank, int item, ...);
 int spank_getenv(spank_t spank, const char* name, char* buffer, int buffer_size);
 int spank_setenv(spank_t spank, const char* name, const char* value, int overwrite);
+int spank_job_control_setenv(spank_t spank, const char* name, const char* value, int overwrite);
 int spank_unsetenv(spank_t spank, const char* name);
 void slurm_error(const char* format, ...) __attribute__((format(printf, 1, 2)));
 long slurm_api_version();

@@ -5,7 +5,13 @@ import os
 import pytest
 
 from test_automount_pinning import assert_entry_survives_restart
-from test_htcondor import node, run_transfer_jobs, start_htcondor  # noqa: F401
+from test_htcondor import (  # noqa: F401
+    PARALLEL_CONFIGURATION,
+    node,
+    run_parallel_job,
+    run_transfer_jobs,
+    start_htcondor,
+)
 from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
 
 REASON = "listed in docs/known-issues.md"
@@ -52,3 +58,12 @@ def test_htcondor_job_gets_no_file_that_a_later_revision_has_added(node):  # noq
     jobs = {"content": "transfer_input_files=/mnt/sw/app/\narguments=added"}
     output = run_transfer_jobs(node, jobs, starter_revision=1)["content"]
     assert output != "wrapped added"
+
+
+def test_post_command_of_a_parallel_job_reads_the_revision_of_node_0(node):  # noqa: F811
+    node.write_script("job", "true")
+    node.write_script("post", "cat /mnt/sw/app/file >>/mnt/shared/post.out")
+    # As on a submit node without the package.
+    settings = PARALLEL_CONFIGURATION + "SUBMIT_REQUIREMENT_NAMES =\n"
+    run_parallel_job(node, '+PostCmd="/mnt/shared/post"\nmachine_count=2\nqueue', settings)
+    assert node.run("cat post.out") in ("one one", "two two")
