@@ -1,5 +1,6 @@
 """`zenith exec`, run by an ordinary user without the launcher, on a machine without a mount."""
 
+import contextlib
 import json
 import os
 import pty
@@ -10,6 +11,7 @@ import subprocess
 import pytest
 
 from harness import wait_until
+from harness.cluster import Cluster
 from harness.processes import TIMEOUT_SECONDS
 from harness.shell import Shell
 from harness.worker_node import AS_USER
@@ -76,7 +78,8 @@ def test_path_may_have_a_mount_of_the_host_and_hold_the_working_directory(node):
     assert node.run(f"cd /mnt/sw/app; {job} cat file /mnt/sw/app/file; cat file") == "one one two"
 
 
-@pytest.mark.parametrize("caller", ["", f"zenith run /mnt/sw -- {USER}"], ids=["root", "pinned"])
+@pytest.mark.parametrize("caller", ["", USER, f"zenith run /mnt/sw -- {USER}"],
+                         ids=["root", "user", "pinned"])
 def test_job_has_its_revision_in_the_bind_mounts_of_the_covered_mount(node, caller):
     node.cluster.publish({"file": "two\n"}, "/app")
     node.mount_repository()
@@ -88,11 +91,48 @@ def test_job_has_its_revision_in_the_bind_mounts_of_the_covered_mount(node, call
     assert node.run(f"cd /mnt/app; {read}") == "two two two two"
 
 
+def test_user_s_job_keeps_its_revision_in_bind_mounts_of_a_removed_directory(node):
+    node.mount_repository()
+    node.run("for path in /mnt/{a,b} /opt; do mkdir -p $path; mount -B /mnt/sw/app $path; done")
+    read = "cat /mnt/sw/app/file ../file /mnt/b/file /opt/file"
+    prefix = [*node.command_prefix, "env", "--chdir=/mnt/a/site"]
+    with Shell(*prefix, *make_exec(node, path="/mnt/sw").split()) as job:
+        assert job.run(read) == "one one one one"
+        node.cluster.run_publisher_command("rm", "/app")
+        node.wait_for_revision(2)
+        node.wait_for_revision(node.cluster.publish({"file": "two\n"}, "/app")["revision"])
+        assert job.run(read) == "one one one one"
+        assert job.run("cd /mnt/shared; id -un >result; cat result") == "batch"
+
+
 def test_job_does_not_start_if_it_cannot_replace_a_bind_mount_of_the_covered_mount(node):
     node.mount_repository()
-    node.run("mkdir /mnt/app; mount --bind /mnt/sw/app /mnt/app")
+    node.run("mkdir app; mount --bind /mnt/sw/app app")
     output = node.run(f"{make_exec(node, path='/mnt/sw')} true", expected_exit_code=1)
-    assert "replace /mnt/app, a bind mount of /mnt/sw" in output
+    assert "replace /mnt/shared/app, a bind mount of /mnt/sw" in output
+    assert node.run(f"{make_exec(node, '', '/mnt/sw', f'zenith run /mnt/sw -- {USER}')} true") == ""
+
+
+@pytest.mark.parametrize("caller", ["", USER], ids=["root", "user"])
+def test_bind_mounts_of_another_repository_keep_their_content(node, caller, tmp_path):
+    node.mount_repository()
+    node.run("mkdir /mnt/{app,alias}; mount -B /mnt/sw/app /mnt/app; mount -B /mnt/sw /mnt/alias")
+    with contextlib.closing(Cluster(tmp_path / "other")) as other:
+        other.start_origin()
+        other.publish({"file": "other\n"}, "/app")
+        shutil.copy(other.trust_key, node.shared_directory / "other.pub")
+        assert node.run(f"""
+            {caller} zenith exec {other.origin.url} --trust other.pub --at /mnt/sw -- \\
+                cat /mnt/sw/app/file /mnt/app/file /mnt/alias/app/file 2>&1
+        """) == "other one one"
+
+
+def test_job_starts_with_a_warning_beside_the_bind_mount_of_a_dead_mount(node):
+    node.mount_repository()
+    node.run("mkdir /mnt/app; mount --bind /mnt/sw/app /mnt/app")
+    node.run("cd /mnt/sw; umount --force /mnt/sw", expected_exit_code=32)
+    assert node.run(f"{make_exec(node, path='/mnt/sw')} cat /mnt/sw/app/file 2>errors") == "one"
+    assert "are not pinned" in node.run("cat errors")
 
 
 def test_pilot_keeps_its_revision_and_its_payloads_get_the_newest(node):

@@ -14,9 +14,13 @@ With `--at /sw` on a host that binds `/sw/app` at `/opt/app`, the job read the h
 
 ## Fix
 
-`AdoptCoveredBindMounts` first turns them into mounts of the job's device. As with `zenith run`, a user namespace cannot replace the bind
-mount of a live subdirectory, so that job is refused with the remedy.
+`AdoptCoveredBindMounts` first turns them into mounts of the job's device. A user namespace cannot detach the bind mount of a live
+subdirectory, so `HideMount` replaces its parent with a read-only copy that lacks it. If the user could create files in that parent, or it
+belongs to autofs, the job is refused with the remedy.
+
+Tried: a mount on top of the bind mount. After `zenith rm /app` and a new publish of `/app`, the kernel had detached it, and the job read
+the live tree.
 
 ## Tests
 
-The two tests of the covered mount in `tests/test_exec.py`.
+The tests with `bind_mount` in their names in `tests/test_exec.py`.

@@ -299,10 +299,10 @@ std::optional<std::string> MountRevision(const std::string& mount_point, uint64_
       });
 }
 
-// If the mount at `mount_point` covers another Zenith mount, turns that one's bind mounts into
-// placeholders on its own file system, which MountRevision then pins.
-std::optional<std::string> AdoptCoveredBindMounts(const std::string& mount_point,
-                                                  uint64_t revision) {
+// If the mount at `mount_point` covers another mount of its repository, turns that one's bind
+// mounts into placeholders on its own file system, which MountRevision then pins.
+std::optional<std::string> AdoptCoveredBindMounts(const std::string& mount_point, uint64_t revision,
+                                                  const PinOptions& options) {
   std::optional<MountTable> table = ReadMountTable();
   if (!table) return DescribeErrno("read /proc/self/mountinfo");
   const MountInfo* top = FindTopMount(*table, mount_point);
@@ -321,16 +321,23 @@ std::optional<std::string> AdoptCoveredBindMounts(const std::string& mount_point
   const auto is_bind_mount = [&](const MountTable& mounts, const MountInfo& mount) {
     return mount.device_number == device_number && GetLivePath(mounts, mount);
   };
+  std::optional<bool> is_same_repository;
   const MountChange adopt = [&](const MountTable& mounts,
                                 const MountInfo& mount) -> std::optional<std::string> {
     FileDescriptor target = OpenMount(mounts, mount);
     const std::string live_path = GetLivePath(mounts, mount).value_or("/");
     if (live_path != "/" && !IsDirectory(target)) return std::nullopt;
+    if (!is_same_repository) is_same_repository = options.is_same_repository(mount.mount_point);
+    if (!*is_same_repository) return std::nullopt;
     // As in CoverMount, a switch of the covered mount could detach a mere cover.
     if (mount.root == live_path && HasSubdirectoryLayer(mounts, mount) &&
         !(target = DetachMounts(mounts, mount)).is_valid()) {
-      return DescribeErrno("replace " + mount.mount_point + ", a bind mount of " + mount_point) +
-             "; unmount it, select another path, or start this command with `zenith run`";
+      if (const auto error = options.hide_locked_mount(mount.mount_point)) {
+        return "cannot replace " + mount.mount_point + ", a bind mount of " + mount_point + ": " +
+               *error +
+               "; unmount it, select another path, or start this command with `zenith run`";
+      }
+      target = OpenPath(AT_FDCWD, mount.mount_point);
     }
     const std::string source_path =
         live_path == "/" ? "." : std::string(kRevisionsPath) + "/" + FormatRevision(revision);
@@ -359,7 +366,7 @@ std::optional<std::string> MountAndVerifyRevisions(Pins pins, const PinOptions& 
   }
   for (const auto& [mount_point, revision] : pins) {
     std::optional<std::string> error;
-    if (options.adopts_covered_mounts) error = AdoptCoveredBindMounts(mount_point, revision);
+    if (options.is_same_repository) error = AdoptCoveredBindMounts(mount_point, revision, options);
     if (!error) error = MountRevision(mount_point, revision, working_directory);
     if (error) return error;
   }

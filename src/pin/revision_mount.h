@@ -1,6 +1,7 @@
 // Mounts one revision over a Zenith mount.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -15,8 +16,12 @@ struct PinOptions {
   // mount point of `pins`.
   bool shares_mounts = false;
   bool waives_caller_check = false;  // See TryWaiveCallerChecks.
-  // If a mount of `pins` covers another Zenith mount, it also replaces that one's bind mounts.
-  bool adopts_covered_mounts = false;
+  // If a mount of `pins` covers another Zenith mount, it also replaces that one's bind mounts,
+  // provided that this is set, and returns true for the path of one of them.
+  std::function<bool(const std::string& bind_path)> is_same_repository;
+  // Required with is_same_repository. Puts an empty directory at the path of a bind mount that the
+  // user namespace cannot detach. Returns an error message, or nullopt.
+  std::function<std::optional<std::string>(const std::string& bind_path)> hide_locked_mount;
 };
 
 // Makes each mount point of `pins` show its revision, and likewise every other mount of that live

@@ -12,15 +12,18 @@
 #include "base/process.h"
 #include "pin/launcher_protocol.h"
 #include "pin/mount_calls.h"
+#include "worker/job/control_client.h"
 #include "worker/job/pinned_mount.h"
 #include "worker/job/private_directory.h"
 #include "worker/job/process_tree.h"
+#include "worker/job/timed_call.h"
 
 namespace zenith {
 namespace {
 
 // For the mount to write its cache and report its traces, and for killed processes to exit.
 constexpr Duration kExitTimeout = std::chrono::seconds(10);
+constexpr Duration kStatusTimeout = std::chrono::seconds(10);
 constexpr int kFailureWaitStatus = W_EXITCODE(EXIT_FAILURE, 0);
 constexpr std::string_view kExportAdvice = "on such a machine, run the job from `zenith export`";
 
@@ -72,13 +75,47 @@ void KeepMountCapabilityAcrossExec() {
   _exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
+// Compares the statuses of two mounts. Across a rotation they trust different root keys, so a
+// common replica suffices too.
+bool HaveSameRepository(nlohmann::json first, nlohmann::json second) {
+  if (first["repository"] != second["repository"]) return false;
+  for (nlohmann::json& replica : first["replicas"]) {
+    for (nlohmann::json& other : second["replicas"]) {
+      if (replica["url"] == other["url"]) return true;
+    }
+  }
+  return first["root_key"] == second["root_key"];
+}
+
+// Returns false with a warning if the host's mount at `bind_path` does not answer.
+bool IsSameRepository(const std::string& mount_point, const std::string& bind_path) {
+  const StatusOr<std::string> result =
+      CallWithTimeout(kStatusTimeout, [&](const WaitReporter& report) -> StatusOr<std::string> {
+        report(mount_point);
+        ZENITH_ASSIGN_OR_RETURN(const nlohmann::json own_status, FetchMountStatus(mount_point));
+        report(bind_path);
+        ZENITH_ASSIGN_OR_RETURN(const nlohmann::json host_status, FetchMountStatus(bind_path));
+        return std::string(HaveSameRepository(own_status, host_status) ? "same" : "different");
+      });
+  if (result.ok()) return *result == "same";
+  PrintError(AddContext(result.status(), "warning: the bind mounts of the host's mount at " +
+                                             Quote(mount_point) + " are not pinned"));
+  return false;
+}
+
 // Returns the errno of exec if only that fails.
 StatusOr<int> ExecuteJob(const Job& job, const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(
       const uint64_t revision,
       SelectRevision(mount_point, {.number = job.revision, .owns_mount = true}));
   if (unshare(CLONE_NEWNS) != 0) return ErrnoError(errno, "create a mount namespace");
-  if (const auto error = MountRevisions({{mount_point, revision}}, {.adopts_covered_mounts = true}))
+  const PinOptions options = {
+      .is_same_repository = std::bind_front(IsSameRepository, mount_point),
+      .hide_locked_mount = [](const std::string& path) -> std::optional<std::string> {
+        const Status status = HideMount(path);
+        return status.ok() ? std::nullopt : std::optional(std::string(GetMessage(status)));
+      }};
+  if (const auto error = MountRevisions({{mount_point, revision}}, options))
     return FailedPreconditionError("{}", *error);
   // NOLINTNEXTLINE(concurrency-mt-unsafe): the process has one thread.
   setenv("ZENITH_REVISION", std::to_string(revision).c_str(), 1);

@@ -1,7 +1,9 @@
 #include "worker/job/private_directory.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mount.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -39,6 +41,7 @@ bool CopyEntry(const FileDescriptor& original, const FileDescriptor& copy, const
   return result == 0 && AttachMount(CloneMount(source), OpenPath(copy.get(), name));
 }
 
+// Covers `ancestor` with a read-only copy of its entries, in which `path` is an empty directory.
 Status ReplaceAncestor(const fs::path& ancestor, const fs::path& path) {
   std::error_code error;
   const fs::path working_directory = fs::current_path(error);
@@ -47,6 +50,7 @@ Status ReplaceAncestor(const fs::path& ancestor, const fs::path& path) {
   const FileDescriptor original = OpenPath(AT_FDCWD, ancestor);
   ZENITH_ASSIGN_OR_RETURN(const FileDescriptor copy, MountTmpfs(original, ancestor));
   for (const std::string& name : names) {
+    if (ancestor / name == path) continue;
     if (!CopyEntry(original, copy, name.c_str())) return PathError("bind", ancestor / name);
   }
   // The new root covers the old one, so the kernel does not take the job for a chrooted process,
@@ -58,8 +62,9 @@ Status ReplaceAncestor(const fs::path& ancestor, const fs::path& path) {
   umask(previous_mask);
   ZENITH_RETURN_IF_ERROR(status);
   if (!CallMount(copy, MS_REMOUNT | MS_BIND | MS_RDONLY)) return PathError("remount", ancestor);
+  // After ENOENT, the directory is in a replaced mount, and MountRevisions enters it.
   if (GetRelativePath(working_directory.native(), ancestor.native()) &&
-      chdir(working_directory.c_str()) != 0) {
+      chdir(working_directory.c_str()) != 0 && errno != ENOENT) {
     return PathError("enter the working directory", working_directory);
   }
   return OkStatus();
@@ -87,6 +92,17 @@ StatusOr<std::string> MakePrivateDirectory(const std::string& path) {
   // The host may have a Zenith mount here.
   ZENITH_RETURN_IF_ERROR(MountTmpfs(OpenPath(AT_FDCWD, directory), directory).status());
   return directory.native();
+}
+
+Status HideMount(const std::string& path) {
+  const fs::path parent = fs::path(path).parent_path();
+  struct statfs file_system = {};
+  if (statfs(parent.c_str(), &file_system) != 0) return PathError("inspect", parent);
+  if (file_system.f_type == AUTOFS_SUPER_MAGIC || access(parent.c_str(), W_OK) == 0) {
+    return FailedPreconditionError("its parent {} is writable or belongs to autofs",
+                                   Quote(parent.native()));
+  }
+  return ReplaceAncestor(parent, path);
 }
 
 }  // namespace zenith

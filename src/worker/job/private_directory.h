@@ -14,4 +14,8 @@ namespace zenith {
 // files, so in a writable ancestor other than the root, `path` is really created, and stays.
 StatusOr<std::string> MakePrivateDirectory(const std::string& path);
 
+// Puts an empty directory at the mount point `path`, by replacing its parent with a read-only copy.
+// Fails if the job or an automounter could create entries there.
+Status HideMount(const std::string& path);
+
 }  // namespace zenith
