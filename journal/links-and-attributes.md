@@ -27,7 +27,7 @@ Catalogs hold no paths, so that a subtree can be reused anywhere. These were con
 The publisher already walks each source once to check it, and collects the names there. That also leaves out the links into a package cache outside
 the source, which most files of a conda prefix have.
 
-`st_nlink` is not corrected when one name goes, because that needs a search of the anchor's subtree under the commit lock.
+`st_nlink` is [not corrected](bugs/link-count-outlasts-a-removed-name.md) when one name goes.
 
 ## One inode number, but separate inodes
 
@@ -39,6 +39,8 @@ was: each name has its own page cache.
 A first design shared the half of the key by which the table is hashed. It was dropped unbuilt: 65,000 names would share one bucket.
 
 ## Attributes without requests
+
+The answer for `ls` below [was removed](bugs/ls-fails-on-fusemount.md).
 
 The kernel caches no attribute of a FUSE file, and after one `ENOSYS` never asks again. From its source, it asks by itself for `security.capability` in
 `execve` unless the mount is `nosuid`, which Zenith's are, and in every audited path lookup; and overlayfs asks its lower layers. The last two were

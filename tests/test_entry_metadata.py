@@ -174,6 +174,9 @@ def test_warm_use_sends_no_request(cluster, source):
 
     assert count_requests("cat bin/* plain lib/deep/c && ./program && stat bin/*") == 0
     assert count_requests("getfattr -n user.b plain") > 0
+    # Besides one label, each entry has a request for its ACL, and a directory one for its default.
+    paths = list(tree.rglob("*"))
+    assert count_requests("ls -lR", ["xattr"]) <= 1 + len(paths) + sum(map(Path.is_dir, paths))
 
 
 def test_other_namespaces_are_dropped_and_named(cluster, tmp_path):
@@ -275,7 +278,8 @@ def test_transaction_edits_published_links_and_attributes(cluster, source):
     ("ln bin/a new", [["bin/a", "bin/b", "lib/deep/c", "new"]]),
     ("cp -al bin new", [["bin/a", "bin/b", "lib/deep/c", "new/a", "new/b"]]),
 ])
-def test_transaction_keeps_the_links_that_it_moves_or_extends(cluster, source, script, expected_links):
+def test_transaction_keeps_the_links_that_it_moves_or_extends(
+        cluster, source, script, expected_links):
     cluster.publish(source, "app")
     run_transaction(cluster, get_current_tree(cluster), script, "--force")
     tree = get_current_tree(cluster)

@@ -340,8 +340,10 @@ def test_import_whose_first_revision_is_lost_is_not_confirmed(cluster, tmp_path,
     replica = cluster.replicas[0]
     with contextlib.closing(CvmfsRepository(tmp_path / "master.pub")) as old:
         old.publish(tree, "v1")
-        old.publish(write_tree(tree, {"new": "new"}))
-        catalog_path = f"data/{old.root_hash[:2]}/{old.root_hash[2:]}C"
+        first_paths = set(old.files)
+        old.publish(write_tree(tree, {"v1/new": "new"}))
+        catalog_path, = (path for path in old.files.keys() - first_paths
+                         if path.endswith("C") and old.root_hash[2:] not in path)
         loss_lock = threading.Lock()
 
         class FilesWithOriginLoss(dict):

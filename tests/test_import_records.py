@@ -20,7 +20,7 @@ from test_import_cvmfs import (  # noqa: F401
 )
 
 
-def interrupt_import(cluster, old, *options):
+def interrupt_import(cluster, old, *options):  # noqa: F811
     """Leaves checkpoints of v1 and v2."""
     path = old.get_object_path(b"tool v3")
     stored = old.files.pop(path)
@@ -28,7 +28,7 @@ def interrupt_import(cluster, old, *options):
     old.files[path] = stored
 
 
-def sign_manifest(old, unix_seconds, **tags):
+def sign_manifest(old, unix_seconds, **tags):  # noqa: F811
     """Returns the files of a mirror that has this manifest."""
     old.unix_seconds, old.tags = unix_seconds, tags
     old.write_manifest()
@@ -59,7 +59,8 @@ def test_changed_checkpoint_is_not_used(cluster, old, tree, options):  # noqa: F
     assert_is_imported(cluster, tree)
 
 
-def test_format_upgrade_needs_no_new_revision_and_discards_checkpoints(old, tree, tmp_path):  # noqa: F811
+def test_format_upgrade_needs_no_new_revision_and_discards_checkpoints(
+        old, tree, tmp_path):  # noqa: F811
     os.link(tree / "v1/bin/tool", tree / "v1/bin/alias")
     old.publish(tree)
     with contextlib.closing(Cluster(tmp_path / "upgraded", "--format-version=1")) as cluster:
@@ -78,7 +79,7 @@ def test_format_upgrade_needs_no_new_revision_and_discards_checkpoints(old, tree
     ("chown 2001 v1/lib/core", True), ("touch v1/lib/core", True), ("rm -r v2", True),
     ("touch . v1/lib", False)])
 def test_change_of_another_command_is_refused_or_undone(
-        cluster, old, tree, script, is_refused, has_new_revision):
+        cluster, old, tree, script, is_refused, has_new_revision):  # noqa: F811
     old.publish(tree)
     run_import(cluster, old, "--path=old")
     run_transaction(cluster, get_current_tree(cluster, "old"), script, "--keep-modes", "--force")
@@ -93,7 +94,18 @@ def test_change_of_another_command_is_refused_or_undone(
     assert cluster.origin.get_revision() == revision
 
 
-def test_first_import_does_not_open_an_empty_private_directory(cluster, old, tree, tmp_path):  # noqa: F811
+def test_directory_that_gains_a_name_keeps_the_mtime_of_its_source(
+        cluster, old, tree):  # noqa: F811
+    """CernVM-FS does not update the mtime of its root."""
+    for name in ("first", "second"):
+        os.utime(write_tree(tree, {name: ""}), (1000, 1000))
+        old.publish(tree)
+        run_import(cluster, old, "--path=old")
+        assert_is_imported(cluster, tree, "old")
+
+
+def test_first_import_does_not_open_an_empty_private_directory(
+        cluster, old, tree, tmp_path):  # noqa: F811
     (tmp_path / "private").mkdir(0o750)
     cluster.publish(tmp_path / "private", "old", "--keep-modes", "--force")
     old.publish(tree)
@@ -101,9 +113,11 @@ def test_first_import_does_not_open_an_empty_private_directory(cluster, old, tre
 
 
 def test_restricted_repository_needs_its_rule(cluster, old, tree):  # noqa: F811
+    old.publish(tree, "before")
     old.properties["voms_authz"] = "x509%/experiment"
     old.publish(tree)
-    assert "--allow restricted-repository" in get_refusal(cluster, old, "--checkpoint-size=1")
+    for option in ("--checkpoint-size=1", "--tags"):
+        assert "--allow restricted-repository" in get_refusal(cluster, old, option)
     run_import(cluster, old, "--allow=restricted-repository")
     assert_is_imported(cluster, tree)
 
@@ -218,7 +232,7 @@ def test_entry_with_too_many_attributes_is_refused_by_name(
 def test_follow_outlasts_a_collected_object_in_its_first_pass(
         cluster, old, tree, tmp_path):  # noqa: F811
     old.publish(tree)
-    del old.files[old.get_object_path(b"tool v1")]
+    del old.files[f"data/{old.root_hash[:2]}/{old.root_hash[2:]}C"]
     follower = Process(["import-cvmfs", cluster.origin.url, old.url, "--cvmfs-key", old.key_path,
                         "--key", cluster.publisher_key, "--follow", "--interval=0.1s"],
                        tmp_path / "follower.log", "trying again")

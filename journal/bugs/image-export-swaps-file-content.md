@@ -13,4 +13,5 @@ A review of the encoder against the format found no fault. `--verify` accepted t
 
 **Tests.** `ImageSinkTest`, and `test_verification_finds_separate_files_that_were_linked`.
 
-**Cost.** The image is read and decompressed once more, on all cores, and each entry takes more memory meanwhile.
+**Cost.** The image is read and decompressed once more, on all cores, and each entry takes more memory meanwhile. An image of 27,164 entries and 41 MB
+took 0.86 to 1.35 s, against 0.71 to 1.30 s without the comparison (three alternating runs, at a load of 47 on 32 cores).

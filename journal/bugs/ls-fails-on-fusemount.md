@@ -9,6 +9,8 @@ name, and fails for any error but `ENODATA`.
 
 **Fix.** Every caller gets `ENODATA`, on every mount.
 
-**Tests.** `test_absent_acl_has_one_error_for_every_program_name` replaces the assertion that `ls -lR` sends at most two requests for attributes.
+**Tests.** `test_absent_acl_has_one_error_for_every_program_name` is new. `test_warm_use_sends_no_request` allowed `ls -lR` two requests for attributes,
+and now allows one for each file and two for each directory.
 
-**Cost.** On format version 2, `ls -l` sends a request for each file and two for each directory, as other listers always did.
+**Cost.** On format version 2, `ls -l` sends a request for each file and two for each directory, as other listers always did. A warm `ls -lR` of 27,164
+entries took 0.70 to 0.81 s with 29,371 requests, against 0.13 to 0.15 s with 2 for 0.5.0 (three alternating runs, at a load of 47 on 32 cores).

@@ -68,11 +68,16 @@ class ImportPass {
 
   // Skips a tagged revision that the server lacks, as a mirror of a collected repository may.
   Status ImportRevisions(ImportPlan& plan) {
+    if (plan.steps.empty()) return OkStatus();
+    // A restriction of the newest revision also covers the content that the tagged ones share.
+    const SourceRevision& newest = plan.steps.back().source;
+    ZENITH_ASSIGN_OR_RETURN(const auto newest_root, Catalog::Open(cache_, {newest.root_catalog}));
+    ZENITH_RETURN_IF_ERROR(CheckIsPublic(*newest_root, newest));
     for (const ImportStep& step : plan.steps) {
-      const CatalogRef root{step.source.root_catalog};
-      ZENITH_ASSIGN_OR_RETURN(const auto catalog, &step == &plan.steps.back()
-                                                      ? Catalog::Open(cache_, root)
-                                                      : OpenOldCatalog(cache_, root));
+      ZENITH_ASSIGN_OR_RETURN(const auto catalog,
+                              &step.source == &newest
+                                  ? newest_root
+                                  : OpenOldCatalog(cache_, {step.source.root_catalog}));
       if (catalog != nullptr) {
         ZENITH_RETURN_IF_ERROR(CheckIsPublic(*catalog, step.source));
         ZENITH_RETURN_IF_ERROR(ImportRevision(step));
@@ -257,8 +262,8 @@ class ImportPass {
     run.publish.review.message = source.FormatMessage();
     ZENITH_RETURN_IF_ERROR(ReadRepository([&](const DraftStore&, const ImportBase& base) {
       if (base.has_checkpoint_tag) run.publish.removed_tags = {GetCheckpointTag(options_.path)};
-      // A directory that replaces another may keep the mtime that a commit has given that one.
-      if (base.has_path && (base.has_checkpoint_directory || base.is_changed || base.is_outdated))
+      // A directory that replaces another could get the commit's time instead of its source's.
+      if (base.has_path)
         run.further_changes = {{.type = PathChange::Type::kRemove, .path = options_.path}};
       return OkStatus();
     }));

@@ -306,6 +306,7 @@ class WorkSource : public Source {
       entry.extent_pages.clear();
       item.content = std::make_shared<WorkFileContent>(content_path, std::move(path));
       item.is_published = item.has_published_mode = false;
+      return item;
     }
     if (!entry.is_directory()) return item;
     Ancestor position = MakeAncestor(node);

@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
-#include <ranges>
 #include <utility>
 
 #include "base/logging.h"
@@ -103,8 +102,8 @@ InodeNumberTable::Claim InodeNumberTable::ClaimNumber(uint32_t number, uint32_t 
     capacity += tables.back().size() * 3 / 4;
   }
   const uint64_t entry = uint64_t{number} << 32 | fingerprint;
-  for (const std::span<uint64_t> slots : std::views::reverse(tables)) {
-    if (const uint64_t found = FindSlot(slots, number); found != 0)
+  for (auto slots = tables.rbegin(); slots != tables.rend(); ++slots) {
+    if (const uint64_t found = FindSlot(*slots, number); found != 0)
       return found == entry ? Claim::kOwned : Claim::kTaken;
   }
   if (capacity <= words_[0]) return Claim::kFull;
