@@ -44,6 +44,14 @@ def unpack_export(export_format, output):
     return directory
 
 
+def read_exported_files(cluster, export_format, output):
+    if export_format == "store":
+        store, export_format, output = output, "tree", output.with_name("tree")
+        run_export(cluster, export_format, output, "app", url=f"file://{store}")
+    directory = unpack_export(export_format, output) / "app"
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
 def truncate_times(description):
     """An image has whole seconds."""
     return {path: (*value[:3], value[3] // 10**9, *value[4:])
@@ -442,14 +450,11 @@ def test_export_continues_after_a_purge_has_deleted_its_pack(cluster, output, ex
         relay.rewrite = purge_before_reply
         result = run_export(cluster, export_format, output, "app", "--timeout=2m", url=relay.url)
     assert result["revision"] == revision + 1
-    if export_format == "store":
-        store, export_format, output = output, "tree", output.with_name("tree")
-        run_export(cluster, export_format, output, "app", url=f"file://{store}")
-    directory = unpack_export(export_format, output) / "app"
-    assert {path.name: path.read_bytes() for path in directory.iterdir()} == {"kept": kept}
+    assert read_exported_files(cluster, export_format, output) == {"kept": kept}
 
 
-def test_export_continues_after_a_purge_beside_a_stopped_replica(cluster, output):
+@pytest.mark.parametrize("export_format", ["store", "tree", "squashfs"])
+def test_export_continues_after_a_purge_beside_a_stopped_replica(cluster, output, export_format):
     class ReplicaHandler(SimpleHTTPRequestHandler):
         """Serves the manifest from before the purge until an object is missing."""
 
@@ -468,7 +473,16 @@ def test_export_continues_after_a_purge_beside_a_stopped_replica(cluster, output
         threading.Thread(target=server.serve_forever, daemon=True).start()
         url = f"http://127.0.0.1:{server.server_port},http://127.0.0.1:{find_free_port()}"
         try:
-            run_export(cluster, "tree", output, "app", "--timeout=15s", url=url)
+            result = run_export(cluster, export_format, output, "app", "--timeout=15s", url=url)
         finally:
             server.shutdown()
-    assert has_missed.is_set() and os.listdir(output / "app") == ["kept"]
+    assert has_missed.is_set() and result["revision"] == cluster.origin.get_revision()
+    assert read_exported_files(cluster, export_format, output) == {"kept": b"kept"}
+
+
+def test_image_keeps_a_time_after_2038(cluster, output, tmp_path):
+    source = write_tree(tmp_path / "source", {"file": "1"})
+    os.utime(source / "file", (0, 2**31 + 5))
+    cluster.publish(source, "app")
+    run_export(cluster, "squashfs", output, "app")
+    assert (unpack_export("squashfs", output) / "app/file").stat().st_mtime == 2**31 + 5

@@ -34,8 +34,8 @@ def test_repeated_publish_does_not_serve_the_excluded_file(cluster, tmp_path, re
 
     # A tag that exists at the start would be refused before the upload.
     result = run_around(cluster, COMMIT_REQUEST_TYPE, take_tag, "publish", source, "--path=app",
-                        "--tag=v1", expected_exit_code=None)
-    assert result.returncode != 0 and '"v1"' in result.stderr
+                        "--tag=v1", expected_exit_code=4)
+    assert '"v1"' in result.stderr
     # A search can miss an object that the origin moves out of its staging directory meanwhile.
     wait_until(lambda: list_copies(cluster.origin.directory, SECRET.encode()), "the uploaded file")
     if restarts_origin:
