@@ -89,6 +89,32 @@ def test_forced_recovery_waits_for_a_replica_whose_status_it_rejects(cluster, tm
     assert_converges(cluster, ["first", "second", "third"])
 
 
+@pytest.mark.parametrize("status_code", [200, 401])
+def test_forced_recovery_ignores_a_web_server_at_the_url_of_a_removed_replica(cluster, status_code):
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        origin = cluster.origin = create_origin(cluster, [relay.url]).start()
+        cluster.start_replica(port=port)
+        publish(cluster, "first")
+        relay.rewrite = lambda path, status, body: (status_code, b"<html>".ljust(len(body)))
+        origin.arguments[-2:] = ["--allow-replica-removal", "--force-recovery"]
+        origin.restart()
+        publish(cluster, "second")
+
+
+def test_mirror_follows_a_mirror_of_an_origin_without_a_quorum_while_a_replica_answers(cluster):
+    replicas = start_group(cluster)
+    upstream = cluster.start_replica()
+    revision = publish(cluster, "first")
+    upstream.wait_for_revision(revision)
+    mirror = cluster.start_replica(upstreams=[upstream])
+    mirror.wait_for_revision(revision)
+    wait_until(lambda: replicas[0].url in (mirror.directory / "state/epoch").read_text())
+    for replica in replicas[1:]:
+        replica.stop()
+    assert wait_until(mirror.restart().get_revision) == revision
+
+
 def test_replica_checks_what_a_repaired_catalog_reaches_before_it_votes(cluster):
     (replica,) = start_group(cluster, 1)
     origin = cluster.origin
@@ -129,7 +155,7 @@ def test_restarted_mirror_takes_no_isolated_upstream_for_current(cluster, topolo
         wait_until(lambda: get_status(upstream)["replica_urls"], "the list of replicas")
         mirror = cluster.start_replica("--sync-interval=1s", upstreams=[upstream])
         mirror.wait_for_revision(old_revision)
-        wait_until(lambda: '"reached_quorum":true' in (mirror.directory / "state/epoch").read_text())
+        wait_until(lambda: replica.url in (mirror.directory / "state/epoch").read_text())
         mirror.stop()
         relay.is_cut = True
         revision = publish(cluster, "second")

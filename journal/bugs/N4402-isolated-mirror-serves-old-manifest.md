@@ -14,11 +14,11 @@ An intact mirror does not wait, since a firewall may keep it from those replicas
 
 ## Fix
 
-A mirror stores `state/reached-quorum` once enough confirming replicas have answered it, at its start or in its periodic discovery. From then on
-it serves after a start only with such a quorum or a current upstream. Its status names that file, which an operator may delete to serve anyway.
+A mirror that knows of confirming replicas serves after a start only with a quorum of them, or with evidence from the origin, unless it has `--allow-old-manifest`.
+At first that held only once it had reached such a quorum. The origin's timestamps now let a mirror behind a firewall catch up, so that rule is gone.
 nginx-replica.conf passes `/manifest` to the replica, since the stored file bypassed every such rule.
 
-Open: a mirror that has never reached a quorum, as behind a firewall or of an origin without replicas, still serves its stored manifest. So does
+Open: a mirror of an origin without replicas, which is then all that is left in an outage of the origin, still serves its stored manifest. So does
 a web server that serves the file `manifest`. No Zenith program answers there, and deleting the file at a shutdown would miss a crash. A mount cannot
 tell that manifest from the newest one while the origin is down, when it must still start.
 
@@ -36,5 +36,6 @@ A mirror that reboots in a WAN outage serves objects but no manifest, so mounts 
 
 ## Tests
 
+`MirrorBehindAFirewallWaitsForTheOrigin` in simulation_test.cc,
 `test_mirror_that_restarts_in_isolation_serves_no_old_manifest` in tests/test_catch_up.py, and
 `test_nginx_serves_no_manifest_of_a_replica_that_has_not_caught_up` in tests/test_site_caches.py.

@@ -14,8 +14,12 @@ A replica counted as current if any of its upstreams answered.
 
 ## Fix
 
-No replica's status counts any more. The mirror needs a signed timestamp of its head that has advanced, and is later than its own start, or an origin that reaches a quorum.
+The mirror needs a signed timestamp of its head that has advanced, and is later than its own start, or an origin that reaches a quorum.
 If its clock is ahead, an advance after two minutes suffices. A poll of the replica's own URL is no sync.
+
+That alone was too strict: an origin without a quorum advances no timestamp, so no mirror could restart while two of three replicas were down. If a confirming replica answers,
+the origin therefore needs no quorum, and an upstream counts whose own last poll of the origin has succeeded (`reaches_origin`). A region with a replaced origin and a replica that
+has missed the takeover looks the same, and stays a known issue.
 
 A list of the hops to the origin in each status was rejected: it is unsigned, older upstreams lack it, and it is outdated for one poll per hop.
 

@@ -15,7 +15,7 @@ A status with a rejected signature or name was an error like no answer, which a 
 ## Fix
 
 A recovery keeps the URLs whose reply it rejected, for its signature, name, checksum or format, or which refused the request, until each gives an accepted one. Without an
-overlap, it is not forced past them, even if they stop answering. The procedure names `--replica-key`.
+overlap, it is not forced past them, even if they stop answering. At first any web server at the URL of a removed replica blocked it too; there, only a status counts now. The procedure names `--replica-key`.
 
 ## Tests
 

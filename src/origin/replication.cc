@@ -4,12 +4,12 @@
 #include <thread>
 
 #include "base/metrics.h"
-#include "origin/next_revision.h"
 #include "origin/pending_manifest.h"
 #include "origin/recovery_tasks.h"
 #include "origin/tuning.h"
 #include "replica/epoch_offer_message.h"
 #include "replica/machine_driver.h"
+#include "replica/record_file.h"
 #include "replica/repository_service.h"
 #include "replica/scrubber.h"
 #include "replication/origin_machine.h"
@@ -132,6 +132,11 @@ class ReplicationImpl final : public Replication {
     if (stop_token_.stop_requested()) return UnavailableError("the origin is stopping");
     return NotFoundError(
         "the content is corrupt at the origin; publish it again from its source: {}", status);
+  }
+
+  std::optional<uint64_t> GetOwnLifetimeSeconds() const override {
+    return machine_.Read(
+        [](const OriginState& state) { return state.core.record.own_lifetime_seconds; });
   }
 
   Status CheckKeyChange(const KeyList& next_list) const override {

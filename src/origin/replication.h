@@ -105,6 +105,9 @@ class Replication {
   // Repairs the corrupt objects that `content` reaches, or returns kNotFound. Blocks.
   virtual Status EnsureReadable(std::span<const Reference> content) = 0;
 
+  // Returns the lifetime of this origin's last manifest, if the head is one that may be forged.
+  virtual std::optional<uint64_t> GetOwnLifetimeSeconds() const = 0;
+
   // Refuses a change of the signing keys while recovered revisions await the operator's review.
   virtual Status CheckKeyChange(const KeyList& next_list) const = 0;
 

@@ -47,7 +47,7 @@ StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
   }
   value.at("default_name").get_to(record.default_name);
   value.at("discovered_urls").get_to(record.discovered_urls);
-  value.at("reached_quorum").get_to(record.has_reached_quorum);
+  record.own_lifetime_seconds = DecodeOptionalNumber(value.value("own_lifetime", nlohmann::json()));
   return DecodedNodeRecord{record};
 }
 
@@ -63,7 +63,9 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
                           {"requires_signatures", record.requires_signatures},
                           {"default_name", record.default_name},
                           {"discovered_urls", record.discovered_urls},
-                          {"reached_quorum", record.has_reached_quorum}};
+                          // 0.5.0 needs this member.
+                          {"reached_quorum", !record.discovered_urls.empty()}};
+  if (record.own_lifetime_seconds) value["own_lifetime"] = *record.own_lifetime_seconds;
   if (record.key_list) value["key_list"] = record.key_list->ToHex();
   if (!record.origin_url.empty()) value["origin_url"] = record.origin_url;
   if (record.standby_cause != StandbyCause::kNone) {

@@ -63,6 +63,8 @@ struct NodeRecord {
   uint64_t confirmed_revision = 0;
   bool requires_signatures = false;
   std::optional<PendingReview> review;
+  // That of its own manifest, from the adoption of revisions under review until its next commit.
+  std::optional<uint64_t> own_lifetime_seconds;
   StandbyCause standby_cause = StandbyCause::kNone;
 
   // Of a replica or mirror.
@@ -72,7 +74,6 @@ struct NodeRecord {
   bool is_witnessed = false;
   std::string default_name;     // With which it first accepted an offer.
   ReplicaUrls discovered_urls;  // The confirming replicas, as other nodes know them from an epoch.
-  bool has_reached_quorum = false;  // Of `discovered_urls`, so no firewall separates them.
 };
 
 // Returns what a node must assume if its record is corrupt.

@@ -18,8 +18,7 @@ NodeRecord MakeFullRecord() {
           .requires_signatures = true,
           .review = PendingReview{2, 3},
           .default_name = "a:80",
-          .discovered_urls = {"http://c"},
-          .has_reached_quorum = true};
+          .discovered_urls = {"http://c"}};
 }
 
 TEST(NodeRecordTest, ReadsGoldenRecord) {
@@ -35,9 +34,9 @@ TEST(NodeRecordTest, KeepsTheAbsenceOfAnEpoch) {
   }
 }
 
-TEST(NodeRecordTest, KeepsTheStandbyCause) {
+TEST(NodeRecordTest, KeepsTheStandbyCauseAndOwnLifetime) {
   for (const StandbyCause cause : {StandbyCause::kOption, StandbyCause::kReplacement}) {
-    const NodeRecord record{.standby_cause = cause};
+    const NodeRecord record{.own_lifetime_seconds = 5, .standby_cause = cause};
     EXPECT_EQ(DecodeNodeRecord(EncodeNodeRecord(record)).value().record, record);
   }
 }

@@ -49,7 +49,7 @@ Status Recovery::MakeOverlapError() const {
     const auto& [url, error] = *state_.rejections.begin();
     return UnavailableError(
         "--force-recovery omits only replicas that do not answer, and {} has answered; if it is "
-        "gone for good, stop it and restart the origin: {}",
+        "gone for good, stop or remove it, and restart the origin: {}",
         url, error);
   }
   const size_t replica_count = state_.lists.ListPrevious().front().size();
@@ -66,7 +66,11 @@ Status Recovery::HandleStatuses() {
     YieldToSuccessor(origin_, transition_, successor->url, successor->status);
     return OkStatus();
   }
-  state_.rejections.merge(state_.query.rejections);
+  // Any web server may answer at the URL of a removed replica.
+  for (const auto& [url, error] : state_.query.rejections) {
+    if (absl::IsUnauthenticated(error) || std::ranges::count(state_.lists.configured(), url) > 0)
+      state_.rejections[url] = error;
+  }
   const ReplicaUrls queried_urls = ListAllUrls();
   for (const auto& [url, status, other_urls] : state_.query.responses) {
     state_.rejections.erase(url);
@@ -128,11 +132,15 @@ Status Recovery::StartAdoption() {
                                    : origin_.is_intact && state_.own_epoch &&
                                          status.revision >= state_.own_epoch->first_revision;
     if (!is_unexpected || !CanAdopt(transition_.head(), status)) continue;
+    RecordOwnLifetime(transition_);
     if (!review) review = {GetHeadRevision().value_or(0), 0};
     review->own_revision = std::min(review->own_revision, GetHeadRevision().value_or(0));
     review->recovered_revision = std::max(review->recovered_revision, *status.revision);
   }
-  if (!review || review == origin_.core.stored_record.review) return StartSync();
+  const NodeRecord& stored = origin_.core.stored_record;
+  if (!review || (review == stored.review &&
+                  transition_.record().own_lifetime_seconds == stored.own_lifetime_seconds))
+    return StartSync();
   state_.step = kStoringReview;
   return OkStatus();
 }

@@ -157,12 +157,17 @@ void ApplyEvent(OriginState& state, Transition& transition, Event& event) {
       if (Status source = CheckStatusSource(state, *received->status); !source.ok()) {
         received->status = std::move(source);
       }
+    } else if (state.recovery && absl::IsUnauthenticated(received->status.status())) {
+      // In a recovery, that code stands for a status with a wrong signature or name.
+      received->status = PermissionDeniedError("{}", received->status.status());
     }
     if (state.phase == kLeading) return RecordReplicaStatus(state, transition, *received);
   } else if (std::holds_alternative<CommitStarted>(event)) {
     ZENITH_CHECK(IsReady(state) && !std::exchange(state.is_committing, true));
   } else if (const auto* commit = std::get_if<CommitFinished>(&event)) {
     state.is_committing = false;
+    if (transition.GetHeadRevision() >= state.first_revision)
+      transition.record().own_lifetime_seconds.reset();
     state.failed_revision = std::max(state.failed_revision, commit->used_revision);
     state.is_serving |= IsReady(state) && transition.GetHeadRevision() > state.revision_before_loss;
   } else if (const auto* empty = std::get_if<EmptyRevisionFinished>(&event)) {

@@ -39,6 +39,8 @@ bool AdvanceRecovery(OriginState& state, Transition& transition);
 
 // False if the manifest of `status` is not above `head`, or the key list of `head` rules it out.
 bool CanAdopt(const RepositoryHead* head, const NodeStatus& status);
+// Call before the adoption of a revision that needs a review, which does not show the lifetime.
+void RecordOwnLifetime(Transition& transition);
 // Removes the manifests that no origin has issued from `state.recovery->query`, or else their whole
 // responses.
 void RejectForgedRevisions(OriginState& state, Transition& transition);

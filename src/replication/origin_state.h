@@ -77,7 +77,7 @@ struct RecoveryState {
   std::set<std::string> answered_urls;
   std::set<std::string> answered_instances;
   // By URL, the error of each replica whose latest reply was rejected. It may hold any revision.
-  std::map<std::string, std::string> rejections;
+  std::map<std::string, Status> rejections;
   bool is_behind = false;
 
   // Of the current attempt.

@@ -17,7 +17,7 @@ void StatusQueryResult::AddResult(const std::string& url, StatusOr<NodeStatus> s
     errors.push_back(fmt::format("{}: {}", url, error));
     if (absl::IsUnauthenticated(error) || absl::IsPermissionDenied(error) ||
         absl::IsDataLoss(error) || absl::IsUnimplemented(error)) {
-      rejections[url] = GetMessage(error);
+      rejections[url] = error;
     }
   }
 }

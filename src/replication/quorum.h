@@ -23,7 +23,7 @@ struct StatusQueryResult {
   std::vector<NodeResponse> responses;
   std::vector<std::string> errors;  // One per URL that gave no response.
   // By URL, those of the errors for which a node has replied, and the reply was not accepted.
-  std::map<std::string, std::string> rejections;
+  std::map<std::string, Status> rejections;
 };
 
 // Whether a replica has lost no epoch since an origin ruled out a successor and admitted it.

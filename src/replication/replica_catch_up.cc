@@ -6,10 +6,9 @@
 //   - the manifests of enough confirming replicas to overlap every confirmation, of which a
 //     majority are not stale: the stale ones may have formed a quorum with only the origin's copy
 //     left. Statuses are always served, so siblings never wait for each other.
-// A mirror, which confirms nothing and may be unable to reach those replicas, can also rely on an
-// origin that reaches a quorum, on a timestamp that the origin has issued since the mirror's start,
-// or, if it has never reached them, on an intact directory. Another replica's status proves
-// nothing.
+// A mirror, which confirms nothing and may be unable to reach those replicas, can also rely on a
+// timestamp that the origin has issued since the mirror's start, on an upstream that is the origin
+// or has it as a working upstream, or, if it knows of no such replicas, on an intact directory.
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -21,8 +20,14 @@ namespace {
 
 using Responses = std::span<const NodeResponse>;
 
-// An origin that is cut off from its replicas may have been replaced. It must still be able to fill
-// the new replicas that are to replace those.
+bool HasRevisionOfOrigin(const NodeStatus& status) {
+  return IsReadyOrigin(status) ||
+         (status.reaches_origin && status.is_serving && status.error.empty() &&
+          std::ranges::none_of(status.peers, [&](const PeerStatus& upstream) {
+            return upstream.revision > status.revision;
+          }));
+}
+
 bool ReachesQuorum(const NodeStatus& origin) {
   const size_t count = std::ranges::count_if(
       origin.peers, [](const PeerStatus& replica) { return replica.revision.has_value(); });
@@ -99,7 +104,7 @@ class CatchUp {
   bool MayConfirm() const { return transition_.record().role == Role::kReplica; }
 
   bool HoldsManifestOf(const NodeResponse& upstream) const {
-    return IsReadyOrigin(upstream.status) &&
+    return HasRevisionOfOrigin(upstream.status) &&
            self().revision >= state_.first_statuses.at(upstream.url).revision;
   }
 
@@ -108,8 +113,8 @@ class CatchUp {
     DiscoverReplicas(state_, status);
     NodeStatus& first = state_.first_statuses[upstream.url];
     const bool is_first = first.instance != status.instance || first.epoch != status.epoch;
-    if (is_first && IsReadyOrigin(status)) first = status;
-    if (status.epoch && HoldsManifestOf(upstream) &&
+    if (is_first && HasRevisionOfOrigin(status)) first = status;
+    if (status.role == kOriginRole && status.epoch && HoldsManifestOf(upstream) &&
         status.epoch->limit > attempt_.origin_epoch.value_or(Epoch()).limit) {
       attempt_.origin_epoch = status.epoch;
     }
@@ -145,6 +150,15 @@ class CatchUp {
            HoldEveryConfirmation(attempt_.queried_urls.size(), AddSelf(responses));
   }
 
+  // An origin may have been replaced if it is cut off from its replicas, and none of those answers.
+  // It must still be able to fill the new replicas that are to replace them.
+  bool IsVouchedForBy(const NodeResponse& upstream) const {
+    const NodeStatus& status = upstream.status;
+    return HoldsManifestOf(upstream) &&
+           (attempt_.response_count > 0 ||
+            (status.role == kOriginRole && (ReachesQuorum(status) || state_.is_stale)));
+  }
+
   Status CatchUpAsMirror() const {
     const UpstreamsPolled& upstreams = attempt_.upstreams;
     const bool knows_list = !state_.known_urls.empty();
@@ -153,13 +167,11 @@ class CatchUp {
           "the epoch record is corrupt; waiting for the origin or its replicas");
     }
     if (upstreams.has_fresh_timestamp ||
-        std::ranges::any_of(attempt_.upstream_responses, [&](const NodeResponse& upstream) {
-          return HoldsManifestOf(upstream) &&
-                 (ReachesQuorum(upstream.status) || !transition_.record().has_reached_quorum);
-        })) {
+        std::ranges::any_of(attempt_.upstream_responses,
+                            std::bind_front(&CatchUp::IsVouchedForBy, this))) {
       return OkStatus();
     }
-    if (transition_.record().has_reached_quorum && !state_.config.allows_old_manifest) {
+    if (!transition_.record().discovered_urls.empty() && !state_.config.allows_old_manifest) {
       return UnavailableError(
           "waiting for an upstream that serves a current manifest, or for a quorum of the "
           "confirming replicas; to serve a manifest that may be old, pass --allow-old-manifest");

@@ -115,18 +115,14 @@ void StartPeriodicCheck(ReplicaState& state, Transition& transition) {
 
 void FinishPeriodicCheck(ReplicaState& state, Transition& transition,
                          std::span<const NodeResponse> responses) {
-  NodeRecord& record = transition.record();
+  const NodeRecord& record = transition.record();
   if (state.phase == kCheckingMembership) RecordResponses(state, transition, responses);
-  if (state.phase == kProbingQuorum) RecordQuorum(record, responses);
   if (state.phase == kDiscovering) {
     for (const NodeResponse& response : responses) DiscoverReplicas(state, response.status);
     // An outdated list leads to the current one, but an empty one does not. A web server has no
     // status.
     if (!record.discovered_urls.empty() || responses.empty()) {
       state.next_discovery_time = transition.now() + kDiscoveryInterval;
-    }
-    if (!record.discovered_urls.empty() && !record.has_reached_quorum) {
-      return StartQuery(state, transition, kProbingQuorum, record.discovered_urls);
     }
   }
   ResumeServing(state, transition);
@@ -167,7 +163,6 @@ void AdvancePhase(ReplicaState& state, Transition& transition) {
       return;
     case kCheckingMembership:
     case kDiscovering:
-    case kProbingQuorum:
       if (auto query = transition.TakeQueryResult()) {
         FinishPeriodicCheck(state, transition, query->responses);
       }
@@ -221,6 +216,8 @@ void AddStatus(const ReplicaState& state, NodeStatus& status) {
   status.is_stale = state.is_stale;
   status.is_epoch_unverified = state.is_epoch_unverified;
   status.is_epoch_witnessed = stored.is_witnessed && !state.is_epoch_unverified;
+  status.reaches_origin =
+      state.upstreams.has_reached_origin && !state.upstreams.is_origin_unreachable;
   status.epoch = stored.epoch;
   if (stored.epoch) status.epoch_key_list = stored.key_list;
   if (!status.repository) status.repository = stored.repository;

@@ -13,7 +13,7 @@ struct ReplicaConfig {
   std::string url;           // If not empty, the replica's name.
   std::string default_name;  // Otherwise, unless the record has one.
   bool is_restored_copy = false;
-  // A mirror may serve its stored manifest although it has once reached a quorum.
+  // A mirror may serve its stored manifest without evidence that it is current.
   bool allows_old_manifest = false;
 };
 
@@ -33,7 +33,6 @@ enum class ReplicaPhase {
   kRepairingHead,       // The check of the directory, which a voter must have finished.
   kCheckingMembership,  // The statuses that show whether it has become a mirror.
   kDiscovering,         // A mirror's upstreams, which know the confirming replicas.
-  kProbingQuorum,       // The statuses that show whether a mirror reaches those.
 };
 
 // A plain value, which only HandleEvent changes.
@@ -65,8 +64,8 @@ struct ReplicaState {
   ReplicaUrls known_urls;
   uint64_t known_urls_limit = 0;
   MonotonicTime next_discovery_time;
-  // By URL, the first status of each upstream that is a ready origin. Its latest
-  // revision would be out of reach for as long as publishes follow each other closely.
+  // By URL, the first status of each upstream that is a ready origin or in step with one. Its
+  // latest revision would be out of reach for as long as publishes follow each other closely.
   std::map<std::string, NodeStatus> first_statuses;
 
   // Of the current attempt or check.

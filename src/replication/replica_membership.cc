@@ -109,18 +109,12 @@ void DiscoverReplicas(ReplicaState& state, const NodeStatus& status) {
   NodeRecord& record = state.core.record;
   state.known_urls_limit = limit;
   record.discovered_urls = state.known_urls = status.replica_urls;
-  if (record.discovered_urls.empty()) record.has_reached_quorum = false;
 }
 
 const ReplicaUrls& GetReplicaUrls(const ReplicaState& state) {
   const NodeRecord& record = state.core.record;
   return state.known_urls.empty() && record.role == Role::kMirror ? record.discovered_urls
                                                                   : state.known_urls;
-}
-
-void RecordQuorum(NodeRecord& record, std::span<const NodeResponse> responses) {
-  record.has_reached_quorum |= !record.discovered_urls.empty() &&
-                               HoldEveryConfirmation(record.discovered_urls.size(), responses);
 }
 
 bool RecordResponses(ReplicaState& state, Transition& transition,
@@ -133,7 +127,6 @@ bool RecordResponses(ReplicaState& state, Transition& transition,
     if (status.instance != state.config.instance) other_url_count += 1 + other_urls.size();
   }
   if (GetReplicaUrls(state) != attempt.queried_urls) return false;
-  RecordQuorum(record, responses);
   // An epoch shows only that the directory, or the one that it was copied from, once belonged to a
   // confirming replica. The next offer reverts this.
   if (state.known_urls_limit > 0 && other_url_count == attempt.queried_urls.size() &&

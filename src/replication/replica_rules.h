@@ -13,8 +13,6 @@ void HandleOffers(ReplicaState& state, Transition& transition);
 void DiscoverReplicas(ReplicaState& state, const NodeStatus& status);
 // Until a node has named the confirming replicas, a mirror uses those that it has recorded.
 const ReplicaUrls& GetReplicaUrls(const ReplicaState& state);
-// Records that the `responses` of the confirming replicas suffice to catch up, if they do.
-void RecordQuorum(NodeRecord& record, std::span<const NodeResponse> responses);
 // Learns from the `responses` of the attempt's `queried_urls`. Returns whether that list is
 // current.
 bool RecordResponses(ReplicaState& state, Transition& transition,

@@ -207,6 +207,21 @@ TEST(SimulationTest, MirrorTakesNoIsolatedUpstreamForCurrent) {
   EXPECT_EQ(simulation.GetConfirmedCount(), 2);
 }
 
+// Mirror 4 has only ever reached the origin.
+TEST(SimulationTest, MirrorBehindAFirewallWaitsForTheOrigin) {
+  const Scenario scenario{.replica_count = 4, .first_list = 0b0111};
+  const Simulation simulation = RunChoices(scenario, {{kToggleLink, 4, 1},
+                                                      {kToggleLink, 4, 2},
+                                                      {kToggleLink, 4, 3},
+                                                      {kRestartEmpty, 4},
+                                                      {kWait},
+                                                      {kToggleIsolation, 4},
+                                                      {kPublish},
+                                                      {kRestart, 4},
+                                                      {kWait}});
+  EXPECT_EQ(simulation.violation(), "");
+}
+
 TEST(SimulationTest, SurvivesChangesOfTheList) {
   ExpectSafe(Simulate({.moves = ListDiskMoves({kChangeList, kChangeList, kToggleFullDisk}),
                        .replica_count = 4,

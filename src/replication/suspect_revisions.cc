@@ -31,6 +31,12 @@ bool CanAdopt(const RepositoryHead* head, const NodeStatus& status) {
           manifest.key_list_number > head->key_list.number);
 }
 
+void RecordOwnLifetime(Transition& transition) {
+  std::optional<uint64_t>& lifetime_seconds = transition.record().own_lifetime_seconds;
+  if (!lifetime_seconds && transition.head() != nullptr)
+    lifetime_seconds = transition.head()->manifest.lifetime_seconds;
+}
+
 void RejectForgedRevisions(OriginState& state, Transition& transition) {
   RecoveryState& recovery = *state.recovery;
   StatusQueryResult& query = recovery.query;

@@ -71,6 +71,16 @@ TEST_F(DiskCacheTest, SyncedEntriesSurviveAPowerLoss) {
     EXPECT_EQ(cache_->Get(MakeHash(number)), MakeContent(number));
 }
 
+TEST_F(DiskCacheTest, SyncAllEntriesMakesEveryEntryDurable) {
+  PutRange(1, 200);
+  ASSERT_OK(cache_->SyncAllEntries());
+  const uint64_t entry_count = cache_->GetStatistics().entry_count;
+  cache_.reset();
+  file_system_.SimulatePowerLoss();
+  Reopen();
+  EXPECT_EQ(cache_->GetStatistics().entry_count, entry_count);
+}
+
 TEST_F(DiskCacheTest, EraseOverwritesEveryCopyAndNoOtherEntry) {
   PutRange(1, 4);
   Reopen();

@@ -92,11 +92,11 @@ void Simulation::CheckNode(int index, bool was_available) {
       node.is_stale = node.disk.head->is_forged;
     }
     // docs/known-issues.md lists the exceptions.
-    const bool is_exempt =
-        !(replica.core.record.role == Role::kReplica || replica.core.record.has_reached_quorum) ||
-        std::ranges::any_of(
-            std::array{kRestartRolledBack, kRestartForced, kRotateKey, kChangeList, kForgeRevision},
-            std::bind_front(&Simulation::HasHappened, this));
+    const bool is_exempt = !(replica.core.record.role == Role::kReplica ||
+                             !replica.core.record.discovered_urls.empty()) ||
+                           std::ranges::any_of(std::array{kRestartRolledBack, kRestartForced,
+                                                          kRotateKey, kChangeList, kForgeRevision},
+                                               std::bind_front(&Simulation::HasHappened, this));
     if (has_become_available && !is_exempt && (node.required_publishes & ~publishes) != 0) {
       Report("a restarted replica serves a manifest that lacks a confirmed publish");
     }

@@ -149,7 +149,7 @@ void Simulation::Start(int index, OriginConfig config) {
   const SimulatedDisk& disk = node.disk;
   node.process = next_id_++;
   node.start_time = now_;
-  const bool knows_replicas = disk.record.epoch || disk.record.has_reached_quorum;
+  const bool knows_replicas = disk.record.epoch || !disk.record.discovered_urls.empty();
   node.required_publishes = !IsOrigin(index) && knows_replicas ? confirmed_publishes_ : 0;
   if (IsOrigin(index)) {
     config.allows_replica_removal = config.has_replica_key = true;
