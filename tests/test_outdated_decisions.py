@@ -100,8 +100,9 @@ def test_command_with_one_url_starts_over_without_its_lost_base(cluster, command
     cluster.publish({"app/tool": "1", "other/tool": "1"}, "/")
     cluster.replicas[0].stop()
     publish_unconfirmed(cluster, "lost")
-    run_around(cluster, COMMIT_REQUEST_TYPE, run_before(lambda: lose_unconfirmed_revisions(cluster)),
-               *command, "--retry-timeout=10m", "--confirm-timeout=10m")
+    handler = run_before(lambda: lose_unconfirmed_revisions(cluster))
+    run_around(cluster, COMMIT_REQUEST_TYPE, handler, *command, "--retry-timeout=10m",
+               "--confirm-timeout=10m")
     assert list_root(cluster, cluster.origin) == expected_names
 
 

@@ -228,6 +228,9 @@ def test_id_of_a_tag_on_an_older_revision_does_not_tag_the_current_one(cluster):
     (["rm", "app/v1"], ["app/v2"]),
     (["rm", "app/v1", "--allow=missing-path"], ["app/v2"]),
     (["rm", "app/v1"], ["--message=other"]),
+    (["tag", "campaign", "1"], ["--tag-lifetime=1d"]),
+    (["publish", "--symlink=link=app", "--tag=campaign"], ["--tag-lifetime=1d"]),
+    (["expire", "app", "--keep-last=2", "--sort-by=name"], ["--match=v[234]"]),
 ])
 def test_id_is_refused_with_further_arguments(cluster, command, further_arguments):
     cluster.publish({f"v{index}/tool": "tool" for index in range(1, 5)}, "app")
@@ -252,3 +255,14 @@ def test_publish_can_be_repeated_after_a_format_upgrade(tmp_path):
         os.link(linked / "a", linked / "b")
         cluster.run_publisher_command("publish", linked, "--path=later", "--publish-id=later",
                                       expected_exit_code=1)
+
+
+@pytest.mark.parametrize("command", [
+    ["tag", "production"], ["cp", "app", "copy", "--revision"], ["rollback", "--force"],
+])
+def test_command_can_be_repeated_after_its_tag_has_moved(cluster, command):
+    cluster.publish({"tool": "1"}, "app", "--tag=canary")
+    cluster.run_publisher_command(*command, "canary", *REUSED_ID)
+    cluster.publish({"tool": "2"}, "app", "--tag=canary", "--tag=other", "--move-tag")
+    assert "applied earlier" in cluster.run_publisher_command(*command, "canary", *REUSED_ID).stdout
+    cluster.run_publisher_command(*command, "other", *REUSED_ID, expected_exit_code=1)

@@ -66,6 +66,8 @@ Entry MakeRevisionEntry(const RevisionRecord& record, const Listing& root_listin
     details += fmt::format(",{}", record.key_list_number);
   }
   if (has_operations) details += ',' + record.operations_digest;
+  if (has_operations && record.arguments_hash != 0)
+    details += fmt::format(",{}", record.arguments_hash);
   Entry entry = MakeDirectoryEntry("", {.seconds = record.publish_unix_seconds});
   std::vector<Entry> children;
   children.push_back(MakeSymlinkEntry("details", details));
@@ -101,6 +103,7 @@ StatusOr<RevisionRecord> ParseRevisionEntry(const TreeReader& reader, const Entr
                             message != nullptr ? message->symlink_target : ""};
       if (fields.size() > 3) record.key_list_number = ParseUint64(fields[3]).value_or(0);
       if (fields.size() > 4) record.operations_digest = fields[4];
+      if (fields.size() > 5) record.arguments_hash = ParseUint64(fields[5]).value_or(0);
       if (untagged) record.untagged_by = ParseUint64(untagged->symlink_target).value_or(0);
       if (run_time) record.run_time_ms = ParseUint64(run_time->symlink_target).value_or(0);
       return record;

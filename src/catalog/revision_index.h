@@ -32,6 +32,8 @@ struct RevisionRecord {
   uint64_t key_list_number = 0;
   // See ComputeOperationsDigest. It is empty in the records of 0.4.0 and earlier.
   std::string operations_digest;
+  // See kArgumentsHeader. It is 0 if the publisher or the origin was of 0.5.0 or earlier.
+  uint64_t arguments_hash = 0;
 };
 
 // Returns the newest of `records` that was committed at least `age` before the origin's cumulative

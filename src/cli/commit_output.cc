@@ -6,6 +6,7 @@
 #include "catalog/revision_index.h"
 #include "cli/mount_arguments.h"
 #include "cli/record_output.h"
+#include "publish/applied_record.h"
 
 namespace zenith {
 namespace {
@@ -109,7 +110,22 @@ StatusOr<std::unique_ptr<OriginClient>> BeginCommand(CommitOptions& options,
   return BeginSession(options, std::move(paths));
 }
 
-StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& name) {
+StatusOr<std::unique_ptr<OriginClient>> BeginSession(CommitOptions options,
+                                                     std::vector<TreePath> paths,
+                                                     const std::string& revision_name) {
+  if (!ParseUint64(revision_name)) options.client.arguments = revision_name;
+  return BeginSession(options, std::move(paths));
+}
+
+StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const CommitOptions& options,
+                                       const std::string& name) {
+  if (!options.client.publish_id.empty() && !ParseUint64(name)) {
+    ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedOperations(origin));
+    // Only with that hash does the origin refuse another name.
+    if (applied && applied->record.arguments_hash != 0 && applied->operations.size() == 1) {
+      if (const auto revision = applied->operations.front().number) return *revision;
+    }
+  }
   const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
   return ResolveRevisionName(reader, origin.base_manifest().revision_index, name);
 }

@@ -49,8 +49,15 @@ StatusOr<std::unique_ptr<OriginClient>> BeginSession(const CommitOptions& option
 StatusOr<std::unique_ptr<OriginClient>> BeginCommand(CommitOptions& options,
                                                      std::vector<TreePath> paths = {});
 
+// Like BeginSession, for a command that resolves `revision_name` with ResolveRevisionName.
+StatusOr<std::unique_ptr<OriginClient>> BeginSession(CommitOptions options,
+                                                     std::vector<TreePath> paths,
+                                                     const std::string& revision_name);
+
 // Returns the revision that `name`, a number or a tag, stands for in the base revision of `origin`.
-StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const std::string& name);
+// If the command is repeated with its publish id, returns the one that its first run has used.
+StatusOr<uint64_t> ResolveRevisionName(OriginClient& origin, const CommitOptions& options,
+                                       const std::string& name);
 
 // Prints one line of text or, with `json`, the object `details` with the members "revision",
 // "publish_id", "confirmed", "changed", "already_applied" and "dry_run" added. Returns the exit

@@ -19,10 +19,12 @@ StatusOr<int> RunCopy(CopyOptions& options) {
                           options.review.guard.ParseTargetPath(options.source));
   ZENITH_ASSIGN_OR_RETURN(const TreePath destination,
                           options.review.guard.ParseTargetPath(options.destination));
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {destination}));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin,
+                          BeginSession(options.commit, {destination}, options.revision));
   std::optional<uint64_t> revision;
   if (!options.revision.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(revision, ResolveRevisionName(*origin, options.revision));
+    ZENITH_ASSIGN_OR_RETURN(revision,
+                            ResolveRevisionName(*origin, options.commit, options.revision));
   }
   return ReviewCommitAndPrint(
       *origin,

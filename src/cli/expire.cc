@@ -107,9 +107,9 @@ Status CheckSelection(const ExpireOptions& options, size_t expired_count, size_t
 
 StatusOr<Selection> SelectEntries(const ExpireOptions& options, const DraftStore& store) {
   if (!options.commit.client.publish_id.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedRemovals(store.origin()));
+    ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedOperations(store.origin()));
     if (applied) {
-      const std::vector<TreePath>& paths = applied->paths;
+      const std::vector<TreePath> paths = applied->ListRemovedPaths();
       const auto is_child = [&](const TreePath& path) {
         return path.size() == options.directory_path.size() + 1 &&
                HasPathPrefix(path, options.directory_path);
@@ -158,7 +158,10 @@ nlohmann::json ReportSelection(const ExpireOptions& options, const Selection& se
   return details;
 }
 
-StatusOr<int> RunExpire(const ExpireOptions& options) {
+StatusOr<int> RunExpire(ExpireOptions& options) {
+  options.commit.client.arguments = SerializeJson(
+      {options.kept_count.value_or(0), ToSeconds(options.max_age.value_or(Duration())),
+       options.order, options.pattern, options.symlink_directories});
   ZENITH_ASSIGN_OR_RETURN(const auto origin,
                           BeginSession(options.commit, {options.directory_path}));
   ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, options.review.guard.absolute_paths));

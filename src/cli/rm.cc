@@ -30,19 +30,20 @@ StatusOr<std::vector<TreePath>> SelectExistingPaths(const RemoveOptions& options
                                                     OriginClient& origin,
                                                     const std::vector<TreePath>& paths) {
   const DraftStore store(origin);
-  std::optional<AppliedRemovals> applied;
+  std::optional<AppliedOperations> applied;
   if (!options.commit.client.publish_id.empty()) {
-    ZENITH_ASSIGN_OR_RETURN(applied, FindAppliedRemovals(origin));
+    ZENITH_ASSIGN_OR_RETURN(applied, FindAppliedOperations(origin));
   }
   if (applied) {
     // The first run may have skipped absent paths. The origin refuses its id for any other change.
+    const std::vector<TreePath> removed_paths = applied->ListRemovedPaths();
     bool is_repetition = options.review.guard.Allows(GuardRule::kMissingPath) &&
-                         !applied->paths.empty() && std::ranges::includes(paths, applied->paths);
+                         !removed_paths.empty() && std::ranges::includes(paths, removed_paths);
     for (const TreePath& path : paths) {
       ZENITH_ASSIGN_OR_RETURN(const bool is_absent, IsAbsent(store, applied->record.root, path));
       is_repetition &= is_absent;
     }
-    return is_repetition ? applied->paths : paths;
+    return is_repetition ? removed_paths : paths;
   }
   std::vector<TreePath> existing_paths;
   for (const TreePath& path : paths) {

@@ -36,8 +36,10 @@ StatusOr<int> RunRollback(RollbackOptions& options) {
   LossGuardOptions& guard = options.review.guard;
   ZENITH_ASSIGN_OR_RETURN(const TreePath path, guard.ParseTargetPath(options.path));
   guard.rolls_back_to_tag = !ParseUint64(options.revision);
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {path}));
-  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision, ResolveRevisionName(*origin, options.revision));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin,
+                          BeginSession(options.commit, {path}, options.revision));
+  ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
+                          ResolveRevisionName(*origin, options.commit, options.revision));
   ZENITH_RETURN_IF_ERROR(CheckMissingParents(*origin, path, revision));
   return ReviewCommitAndPrint(*origin,
                               {Operation::MakeCopy(path, path, revision, /*overwrite=*/true)},

@@ -97,13 +97,13 @@ StatusOr<int> RunTag(const TagOptions& options) {
     ZENITH_RETURN_IF_ERROR(ListTags(options));
     return 0;
   }
-  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
+  ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit, {}, options.revision));
   // A later attempt would otherwise take another command's move for its own result.
   ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(*origin, options.name, origin->GetStartRevision()));
   ZENITH_ASSIGN_OR_RETURN(const uint64_t revision,
                           options.revision.empty()
                               ? SelectDefaultRevision(options, *origin)
-                              : ResolveRevisionName(*origin, options.revision));
+                              : ResolveRevisionName(*origin, options.commit, options.revision));
   Operation operation = Operation::MakeSetTag(options.name, revision,
                                               options.move || options.force || options.move_back);
   operation.may_move_back = options.move_back;

@@ -23,6 +23,9 @@ inline constexpr size_t kMaxResponseSignatureCount = 8;
 // On a request: the origin's revision when the command began, which may precede the session. It can
 // only add conflicts. Publishers up to 0.4.0 omit it.
 inline constexpr std::string_view kStartRevisionHeader = "Zenith-Start-Revision";
+// On a commit: a hash of the command's arguments that its recorded operations do not show. It can
+// only add refusals of a repeated publish id. Publishers up to 0.5.0 omit it.
+inline constexpr std::string_view kArgumentsHeader = "Zenith-Arguments";
 
 // The origin answers with this code if it does not know the session, as after a restart. The client
 // then begins another one with the same publish id.

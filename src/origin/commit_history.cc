@@ -59,7 +59,7 @@ void CommitHistory::AddCommit(const RevisionRecord& record, bool tree_changed) {
   });
   publishes.push_back({record.revision, record.publisher, record.description, tree_changed,
                        record.key_list_number, record.operations_digest,
-                       ComputeHash(record.message).GetPrefix()});
+                       ComputeHash(record.message).GetPrefix(), record.arguments_hash});
   roots_->Insert(record.revision, record.root, 1);
   last_revision_ = record.revision;
   ++added_count_;

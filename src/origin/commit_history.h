@@ -12,7 +12,6 @@
 #include "catalog/revision_index.h"
 #include "format/change_set.h"
 #include "format/manifest.h"
-#include "store/hash_prefix.h"
 
 namespace zenith {
 
@@ -21,6 +20,10 @@ inline constexpr size_t kRecentCommitCount = 200'000;
 struct AppliedPublish {
   // Compares types, paths, tags and a message, but not content. A repetition may omit the message.
   bool HasSameOperations(const ChangeSet& change_set) const;
+  // True if either hash is unknown.
+  bool HasSameArguments(uint64_t hash) const {
+    return hash == 0 || arguments_hash == 0 || hash == arguments_hash;
+  }
 
   uint64_t revision = 0;
   std::string publisher;
@@ -28,7 +31,8 @@ struct AppliedPublish {
   bool tree_changed = false;
   uint64_t key_list_number = 0;
   std::string operations_digest;
-  HashPrefix message_hash = 0;
+  uint64_t message_hash = 0;
+  uint64_t arguments_hash = 0;
 };
 
 // The durable record is the revision index, which replicas hold too, so nothing here is lost with

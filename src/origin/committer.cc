@@ -135,7 +135,8 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
   ZENITH_RETURN_IF_ERROR(history_.Synchronize(head->manifest));
   ZENITH_ASSIGN_OR_RETURN(const auto applied, FindAppliedPublish(request, principal));
   if (applied) {
-    if (!applied->HasSameOperations(request.change_set)) {
+    if (!applied->HasSameOperations(request.change_set) ||
+        !applied->HasSameArguments(request.arguments_hash)) {
       return AlreadyExistsError("publish id {} already names another change, revision {}: {}",
                                 request.publish_id, applied->revision, Quote(applied->description));
     }
@@ -176,7 +177,7 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
           {request.change_set, principal, request.publish_id, revision,
            Timestamp::FromUnixNanoseconds(GetUnixNanoseconds()), request.dry_run, base_root,
            request.start_revision, head_age_clock_.GetAgeMilliseconds(head->manifest.revision),
-           request.outgoing_links, request.concurrent_links}));
+           request.outgoing_links, request.concurrent_links, request.arguments_hash}));
   if (purge != nullptr) {
     draft.manifest.purge_revision = revision;
   } else if (!request.dry_run) {

@@ -26,6 +26,7 @@ struct CommitRequest {
   bool dry_run = false;
   uint64_t session_revision = 0;  // The current one when the session began.
   uint64_t start_revision = 0;    // Likewise for the publisher's command.
+  uint64_t arguments_hash = 0;
   CheckedCatalogs checked_catalogs;
   OutgoingLinks outgoing_links;
   std::optional<ConcurrentLinks> concurrent_links;

@@ -249,9 +249,7 @@ StatusOr<std::string> OriginServer::SignCopyRequest(std::string_view payload) {
 }
 
 HttpResponse OriginServer::HandlePublishRequest(const HttpRequest& request) {
-  const uint64_t start_revision =
-      ParseUint64(request.headers.Get(kStartRevisionHeader).value_or("")).value_or(UINT64_MAX);
-  StatusOr<std::string> reply = publish_service_->HandleRequest(request.body, start_revision);
+  StatusOr<std::string> reply = publish_service_->HandleRequest(request.body, request.headers);
   const StatusCode code = reply.status().code();
   GetCounter("zenith_origin_publish_requests_total", "Requests of the publish protocol.",
              {{"result", absl::StatusCodeToString(code)}})

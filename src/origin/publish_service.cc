@@ -60,7 +60,7 @@ PublishService::PublishService(const Dependencies& dependencies)
       expiry_thread_(std::bind_front(&PublishService::ExpireSessions, this)) {}
 
 StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
-                                                    uint64_t start_revision) {
+                                                    const HttpHeaders& headers) {
   const absl::Cleanup record_key_count = [this] { RecordIndexKeyCount(storage_.index); };
   ZENITH_ASSIGN_OR_RETURN(const SignedPublishRequest signed_request, DecodePublishRequest(body));
   const PublishRequest& request = signed_request.request;
@@ -82,7 +82,7 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
       return "";
     case RequestType::kCommit: {
       ZENITH_ASSIGN_OR_RETURN(const CommitReply reply,
-                              CommitChangeSet(*session, principal, request, start_revision));
+                              CommitChangeSet(*session, principal, request, headers));
       if (reply.state == State::kConfirmed) {
         sessions_.FinishSession(*session, GetMonotonicTime());
         reader_.cache()->Trim(kIdleCatalogCacheBytes);
@@ -226,11 +226,16 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
 StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
                                                       const Principal& principal,
                                                       const PublishRequest& request,
-                                                      uint64_t start_revision) {
+                                                      const HttpHeaders& headers) {
+  const auto parse_header = [&](std::string_view name) {
+    return ParseUint64(headers.Get(name).value_or(""));
+  };
   CommitRequest commit{
       session.signer, session.publish_id, {}, session.dry_run, session.start_revision};
   ZENITH_ASSIGN_OR_RETURN(commit.change_set, DecodeChangeSet(request.message));
-  commit.start_revision = std::min(start_revision, session.start_revision);
+  commit.arguments_hash = parse_header(kArgumentsHeader).value_or(0);
+  commit.start_revision =
+      std::min(parse_header(kStartRevisionHeader).value_or(UINT64_MAX), session.start_revision);
   // The base revision of a tree edit may predate the command, as with --base or in a transaction.
   if (std::ranges::none_of(commit.change_set.operations, &Operation::EditsTree)) {
     commit.start_revision = std::min(commit.start_revision, commit.change_set.base_revision);

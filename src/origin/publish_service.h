@@ -32,8 +32,7 @@ class PublishService {
 
   // Authenticates and executes the encoded PublishRequest `body`, and returns the encoded reply.
   // Blocks on the disk, and for at most a few seconds on verification or the replicas.
-  // `start_revision` is the value of kStartRevisionHeader, or UINT64_MAX without one.
-  StatusOr<std::string> HandleRequest(std::string_view body, uint64_t start_revision);
+  StatusOr<std::string> HandleRequest(std::string_view body, const HttpHeaders& headers);
 
  private:
   StatusOr<std::string> BeginSession(const SignedPublishRequest& request,
@@ -42,7 +41,7 @@ class PublishService {
   Status StoreObjects(PublishSession& session, const Principal& principal,
                       const std::vector<UploadObject>& objects);
   StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
-                                        const PublishRequest& request, uint64_t start_revision);
+                                        const PublishRequest& request, const HttpHeaders& headers);
   // Starts `task`, a collection or a purge, unless `request` repeats the one that started the
   // latest. Returns an encoded CollectReply.
   StatusOr<std::string> PollMaintenance(

@@ -122,6 +122,7 @@ class RevisionBuilder {
       if (operation.type == Type::kSetMessage) draft_.record.message = operation.message;
     }
     draft_.record.operations_digest = ComputeOperationsDigest(request_.change_set.operations);
+    draft_.record.arguments_hash = request_.arguments_hash;
     return index_.AddRevision(writer_, draft_.record, request_.change_set.operations);
   }
 

@@ -37,6 +37,7 @@ struct RevisionRequest {
   uint64_t head_age_ms = 0;  // See HeadAgeClock.
   OutgoingLinks outgoing_links;
   std::optional<ConcurrentLinks> concurrent_links;  // Unset: the search starts at `base_root`.
+  uint64_t arguments_hash = 0;
 };
 
 // Writes nothing, so a refused change leaves no trace.

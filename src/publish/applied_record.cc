@@ -21,18 +21,22 @@ StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin,
   return std::nullopt;
 }
 
-StatusOr<std::optional<AppliedRemovals>> FindAppliedRemovals(OriginClient& origin) {
+StatusOr<std::optional<AppliedOperations>> FindAppliedOperations(OriginClient& origin) {
   const Manifest& head = origin.base_manifest();
   ZENITH_ASSIGN_OR_RETURN(const auto record, FindAppliedRecord(origin, head));
   if (!record) return std::nullopt;
   const TreeReader reader(std::bind_front(&OriginClient::GetObject, &origin));
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const OperationLog log, index.LoadOperations(*record));
+  ZENITH_ASSIGN_OR_RETURN(OperationLog log, index.LoadOperations(*record));
+  return AppliedOperations{*record, std::move(log.operations)};
+}
+
+std::vector<TreePath> AppliedOperations::ListRemovedPaths() const {
   std::vector<TreePath> paths;
-  for (const RecordedOperation& operation : log.operations) {
+  for (const RecordedOperation& operation : operations) {
     if (operation.type == Operation::Type::kRemove) paths.push_back(operation.path);
   }
-  return AppliedRemovals{*record, std::move(paths)};
+  return paths;
 }
 
 Status CheckTagIsUnchanged(OriginClient& origin, const std::string& tag, uint64_t revision) {

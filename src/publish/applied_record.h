@@ -13,14 +13,16 @@ namespace zenith {
 StatusOr<std::optional<RevisionRecord>> FindAppliedRecord(OriginClient& origin,
                                                           const Manifest& head);
 
-struct AppliedRemovals {
+struct AppliedOperations {
+  std::vector<TreePath> ListRemovedPaths() const;
+
   RevisionRecord record;
-  std::vector<TreePath> paths;
+  std::vector<RecordedOperation> operations;
 };
 
-// Returns the paths that the earlier commit with the publish id of `origin` removed, or nullopt if
-// there is none. A command that selects its paths from the current tree repeats these instead.
-StatusOr<std::optional<AppliedRemovals>> FindAppliedRemovals(OriginClient& origin);
+// Returns the earlier commit with the publish id of `origin`, or nullopt if there is none. A
+// command that derives its operations from the current revision repeats these instead.
+StatusOr<std::optional<AppliedOperations>> FindAppliedOperations(OriginClient& origin);
 
 // Returns a conflict if another publish id has changed `tag` between `revision` and the base
 // manifest of `origin`.

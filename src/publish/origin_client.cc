@@ -38,6 +38,13 @@ size_t CountObjectsThatFit(std::span<const UploadObject> objects) {
   return count;
 }
 
+uint64_t HashArguments(std::string arguments, std::span<const Operation> operations) {
+  for (const Operation& operation : operations) {
+    if (operation.tag_lifetime_ms > 0) arguments += fmt::format("\n{}", operation.tag_lifetime_ms);
+  }
+  return ComputeHash(arguments).GetPrefix();
+}
+
 class HttpOriginClient final : public OriginClient {
  public:
   explicit HttpOriginClient(std::unique_ptr<OriginConnection> connection)
@@ -123,6 +130,7 @@ class HttpOriginClient final : public OriginClient {
     const std::string new_key_list = operations.back().key_list;
     CommitProgress progress;
     progress.adds_content = std::ranges::any_of(operations, &Operation::AddsContent);
+    progress.arguments_hash = HashArguments(options_.arguments, operations);
     progress.message =
         EncodeChangeSet({base_revision.value_or(base_manifest().revision), std::move(operations)});
     progress.objects = last_objects;
@@ -193,6 +201,7 @@ class HttpOriginClient final : public OriginClient {
 
   struct CommitProgress {
     std::string message;
+    uint64_t arguments_hash = 0;
     bool adds_content = false;
     std::span<const UploadObject> objects;
     std::string session_with_objects;  // The session that has received `objects`.
@@ -270,6 +279,7 @@ class HttpOriginClient final : public OriginClient {
         RequestType::kCommit, session_id, progress.message,
         needs_objects ? progress.objects : std::span<const UploadObject>());
     request.headers.Add(kStartRevisionHeader, std::to_string(GetStartRevision()));
+    request.headers.Add(kArgumentsHeader, std::to_string(progress.arguments_hash));
     request.total_timeout = total_timeout;
     bool was_refused = false;
     const StatusOr<std::string> bytes = connection_->Send(std::move(request), &was_refused);

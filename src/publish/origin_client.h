@@ -36,6 +36,9 @@ struct OriginClientOptions {
   std::string url;  // Or several, separated by commas: an origin and its standbys.
   // Names this change. The origin applies each id once. Empty: a random one.
   std::string publish_id;
+  // Describes the arguments from which a command has selected its operations. The origin refuses
+  // the same publish id with others.
+  std::string arguments;
   // The paths that will be written, so that an out-of-scope path fails before any work.
   std::vector<TreePath> paths;
   // The origin refuses uploads, and checks a commit without applying it.
