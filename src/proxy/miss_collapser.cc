@@ -293,7 +293,9 @@ void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& rou
     const bool is_admitted =
         route.IsSibling()
             ? cache_.suspects().AdmitFromSibling(hash, result->headers.Contains(kSuspectHeader))
-            : cache_.suspects().AdmitFromUpstream(hash, source_url, start_time);
+            : cache_.suspects().AdmitFromUpstream(
+                  hash, received->IsWhole() ? result->body : std::string_view(), source_url,
+                  start_time);
     const MissResult stored{
         .body = is_admitted ? cache_.Store(*received, std::move(result->body), inventory_count)
                             : HttpBody::FromString(std::move(result->body)),
@@ -346,7 +348,11 @@ void MissCollapser::RestartAttempt(const PartKey& key, const FetchRoute& route) 
   for (Attempt& attempt : found->second.attempts) {
     if (attempt.route() == route) attempt.fetch.reset();
   }
+  // A hint is dropped like the cached objects, which the inventory erases.
+  found->second.attempts.remove_if(
+      [](const Attempt& attempt) { return !attempt.fetch && attempt.waiters.empty(); });
   StartDeferredAttempts(found->second);
+  if (found->second.attempts.empty()) pending_objects_.erase(found);
 }
 
 void MissCollapser::FailAttempt(const PartKey& key, const FetchRoute& route, const Status& error) {

@@ -2,6 +2,7 @@
 
 #include "base/file_system.h"
 #include "base/text.h"
+#include "catalog/purge_list.h"
 
 namespace zenith {
 
@@ -25,16 +26,21 @@ void SuspectObjects::SetPurgedUpstreams(const std::set<std::string>& urls) {
   for (const std::string& url : urls) purge_times_->try_emplace(url, GetMonotonicTime());
 }
 
-bool SuspectObjects::AdmitFromUpstream(const Hash& hash, const std::string& url,
-                                       MonotonicTime start_time) {
-  const HashPrefix prefix = GetHashPrefix(hash);
-  const MutexLock lock(mutex_);
+bool SuspectObjects::HasPurged(const std::string& url, MonotonicTime time) const {
   if (!purge_times_) return true;
-  if (const auto found = purge_times_->find(url);
-      found != purge_times_->end() && found->second <= start_time) {
+  const auto found = purge_times_->find(url);
+  return found != purge_times_->end() && found->second <= time;
+}
+
+bool SuspectObjects::AdmitFromUpstream(const Hash& hash, std::string_view bytes,
+                                       const std::string& url, MonotonicTime start_time) {
+  const HashPrefix prefix = GetHashPrefix(hash);
+  if (const MutexLock lock(mutex_); HasPurged(url, start_time)) {
     unstored_objects_.Erase(prefix);
     return true;
   }
+  if (!MayHoldPurgedData(bytes)) return true;
+  const MutexLock lock(mutex_);
   if (IsRejected(prefix)) return false;
   if (suspects_.size() >= kMaxObjectCount && !suspects_.contains(prefix)) {
     unstored_objects_.Insert(prefix, false, 1);

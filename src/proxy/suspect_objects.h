@@ -36,7 +36,9 @@ class SuspectObjects {
   void SetPurgedUpstreams(const std::set<std::string>& urls);
 
   // Call one of these before a downloaded object is stored. They return whether it may be.
-  bool AdmitFromUpstream(const Hash& hash, const std::string& url, MonotonicTime start_time);
+  // `bytes` are the object, or empty if only ranges have arrived.
+  bool AdmitFromUpstream(const Hash& hash, std::string_view bytes, const std::string& url,
+                         MonotonicTime start_time);
   bool AdmitFromSibling(const Hash& hash, bool is_suspect);
   // Makes the record of an admitted object durable, if it has one. Waits for the disk.
   Status Save(HashPrefix prefix);
@@ -56,6 +58,8 @@ class SuspectObjects {
  private:
   static constexpr size_t kMaxObjectCount = 65'536;
 
+  bool HasPurged(const std::string& url, MonotonicTime time) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   std::string GetRecordPath(const Hash& hash) const { return directory_ + "/" + hash.ToHex(); }
 
   const std::string directory_;
