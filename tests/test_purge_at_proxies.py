@@ -85,6 +85,15 @@ def test_purge_is_not_reported_while_no_upstream_can_deny_a_pack(
     assert_no_copies([proxy], SECRET)
 
 
+def test_pack_from_a_mirror_that_never_shows_a_manifest_is_erased(cluster, site):
+    site.mirror.restart()
+    proxy = site.start_proxy()
+    site.purge()
+    fetch_through(proxy, site.pack_url)
+    purge(cluster, "--timeout=1m")
+    assert_no_copies([proxy], SECRET)
+
+
 def test_restarted_proxy_knows_that_a_mirror_lags(cluster, site):
     proxy = site.start_proxy()
     site.purge()

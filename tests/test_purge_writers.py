@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import re
+import shutil
 import threading
 import time
 import urllib.error
@@ -14,6 +15,7 @@ from harness import find_free_port, wait_until, write_tree
 from harness.fault_relay import FaultRelay
 from harness.replication import EXIT_UNCONFIRMED, create_origin, start_group
 from harness.repositories import get_status, wait_for_voters
+from harness.static_server import serve_directory
 from harness.stored_copies import list_copies
 from test_purge import RELEASE, SECRET, assert_no_copies, purge
 from test_purge_remnants import (
@@ -128,6 +130,16 @@ def test_replica_relays_nothing_from_a_source_that_has_not_swept(cluster, tmp_pa
         with pytest.raises(urllib.error.HTTPError):
             mirror.fetch(pack.relative_to(origin.directory))
         assert list_copies(upstream.directory, SECRET)
+
+
+def test_replica_relays_nothing_from_a_web_server_after_a_purge(cluster, tmp_path):
+    origin, source, pack = publish_secret(cluster, tmp_path)
+    shutil.copytree(origin.directory / "objects", tmp_path / "copy/objects")
+    with serve_directory(tmp_path / "copy") as url:
+        mirror = cluster.start_replica("--upstream", url)
+        purge(cluster, *expire_secret(cluster, source), "--server", mirror.url, "--timeout=2m")
+        with pytest.raises(urllib.error.HTTPError):
+            mirror.fetch(pack.relative_to(origin.directory))
 
 
 def test_second_purge_does_not_cover_up_a_pack_that_the_first_has_yet_to_sweep(cluster, tmp_path):

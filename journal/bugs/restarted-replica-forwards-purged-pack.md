@@ -14,7 +14,7 @@ A server relays an object that it lacks. During its startup check it asked any s
 
 ## Fix
 
-The request has `Zenith-Purge-Revision`, and a source that has not completed that purge refuses it. For earlier versions, it also demands the purge's revision.
+The request has `Zenith-Purge-Revision`, and a source that has not completed that purge refuses it. The reply must repeat the header, so nothing is relayed from a web server or from 0.5.0.
 
 ## Tests
 

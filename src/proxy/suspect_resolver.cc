@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::chrono::seconds kStallTimeout{5};
 constexpr Duration kRetryDelay = std::chrono::seconds(2);
+// How long the source of a suspect object has for showing a manifest.
+constexpr Duration kUnknownSourceTimeout = std::chrono::seconds(5);
 constexpr size_t kMaxBatchObjectCount = 256;
 constexpr int kParallelRequestCount = 16;
 
@@ -117,13 +119,20 @@ void SuspectResolver::UpdateUpstreams(const std::vector<ManifestCache::UpstreamS
   suspects_.SetPurgedUpstreams(purged_urls);
 }
 
-std::string SuspectResolver::FindWitness(const std::string& url) const {
-  const auto source = upstreams_.find(url);
-  if (source == upstreams_.end()) return "";
-  if (source->second.has_purged) return url;
+bool SuspectResolver::IsRepositoryKnown(const std::string& url) const {
+  const auto found = upstreams_.find(url);
+  return found != upstreams_.end() && found->second.repository_id;
+}
+
+std::string SuspectResolver::FindWitness(const SuspectObjects::Suspect& suspect) const {
+  const std::string& url = suspect.upstream_url;
+  const Upstream* source = IsRepositoryKnown(url) ? &upstreams_.at(url) : nullptr;
+  if (source != nullptr && source->has_purged) return url;
+  if (source == nullptr && GetMonotonicTime() < suspect.delivery_time + kUnknownSourceTimeout)
+    return "";
   for (const auto& [other_url, other] : upstreams_) {
-    if (other.has_purged && other.repository_id == source->second.repository_id &&
-        other.revision >= source->second.revision) {
+    if (other.has_purged && (source == nullptr || (other.repository_id == source->repository_id &&
+                                                   other.revision >= source->revision))) {
       return other_url;
     }
   }
@@ -131,33 +140,35 @@ std::string SuspectResolver::FindWitness(const std::string& url) const {
 }
 
 Status SuspectResolver::ResolveSuspects(const std::stop_token& stop_token) {
-  std::vector<std::pair<Hash, std::string>> queries;
+  std::vector<std::pair<SuspectObjects::Suspect, std::string>> queries;
   for (const SuspectObjects::Suspect& suspect : suspects_.ListSuspects()) {
-    std::string url = FindWitness(suspect.upstream_url);
-    if (!url.empty()) queries.emplace_back(suspect.hash, std::move(url));
+    std::string url = FindWitness(suspect);
+    if (!url.empty()) queries.emplace_back(suspect, std::move(url));
     if (queries.size() == kMaxBatchObjectCount) break;
   }
   Mutex mutex;
-  std::map<HashPrefix, Hash> rejected_objects;
+  std::map<HashPrefix, const SuspectObjects::Suspect*> denied_objects;
   const auto run_query = [&](size_t index) -> Status {
-    const auto& [hash, url] = queries[index];
+    const auto& [suspect, url] = queries[index];
     ZENITH_ASSIGN_OR_RETURN(
         const HttpClientResponse response,
-        SendRequest(client_, url + MakeObjectUrlPath(hash), ByteRange{0, 1}, stop_token));
+        SendRequest(client_, url + MakeObjectUrlPath(suspect.hash), ByteRange{0, 1}, stop_token));
     if (response.ToStatus().ok()) {
-      suspects_.Remove(hash);
+      suspects_.Remove(suspect.hash);
       return OkStatus();
     }
-    suspects_.Reject(hash);
+    // Otherwise it may be an object of another repository, which must stay cacheable.
+    if (IsRepositoryKnown(suspect.upstream_url)) suspects_.Reject(suspect.hash);
     const MutexLock lock(mutex);
-    rejected_objects[GetHashPrefix(hash)] = hash;
+    denied_objects[GetHashPrefix(suspect.hash)] = &suspect;
     return OkStatus();
   };
   Status status = RunInParallel(queries.size(), kParallelRequestCount, run_query);
-  if (rejected_objects.empty()) return status;
+  if (denied_objects.empty()) return status;
   ZENITH_RETURN_IF_ERROR(
-      cache_.EraseIf([&](HashPrefix prefix) { return rejected_objects.contains(prefix); }));
-  for (const auto& [prefix, hash] : rejected_objects) suspects_.Remove(hash);
+      cache_.EraseIf([&](HashPrefix prefix) { return denied_objects.contains(prefix); }));
+  for (const auto& [prefix, suspect] : denied_objects)
+    suspects_.Remove(suspect->hash, suspect->delivery_time);
   return status;
 }
 

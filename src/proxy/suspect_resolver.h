@@ -41,8 +41,10 @@ class SuspectResolver {
 
   Status UpdateUpstream(const ManifestCache::UpstreamStatus& status, Upstream& upstream,
                         const std::stop_token& stop_token);
-  // Returns an upstream that has purged, and that has all which `url` may rightly deliver, or "".
-  std::string FindWitness(const std::string& url) const;
+  bool IsRepositoryKnown(const std::string& url) const;
+  // Returns an upstream that has purged, and that has all which the source of `suspect` may rightly
+  // deliver, or "". For a source that shows no manifest, such as a standby, any one has to do.
+  std::string FindWitness(const SuspectObjects::Suspect& suspect) const;
 
   const PurgeRecord& record_;
   SuspectObjects& suspects_;

@@ -30,6 +30,9 @@ StatusOr<std::string> ObjectRepairer::Download(const std::string& url, const Has
   is_irreparable |= response.headers.Contains(kIrreparableHeader);
   if (absl::IsDataLoss(response.ToStatus())) return NotFoundError("{} has no intact copy", url);
   ZENITH_RETURN_IF_ERROR(AddContext(response.ToStatus(), url));
+  // A web server ignores the condition, and so does not repeat it.
+  if (response.headers.GetNumber(kPurgeRevisionHeader).value_or(0) < condition.purge_revision)
+    return UnavailableError("{} has not confirmed purge {}", url, condition.purge_revision);
   if (ComputeHash(response.body) != hash) return DataLossError("{} sent a corrupt copy", url);
   return std::move(response.body);
 }
@@ -155,9 +158,6 @@ void ObjectRepairer::StartDownload(const Hash& hash, std::optional<uint64_t> hea
     SourceCondition condition{is_mark_reliable && !is_needed ? head_revision : std::nullopt};
     if (const auto head = repository_.GetHead(); head != nullptr && !is_needed)
       condition.purge_revision = head->manifest.purge_revision;
-    // A source up to 0.5.0 knows only this condition.
-    if (condition.purge_revision > 0 && !condition.after_revision)
-      condition.after_revision = condition.purge_revision - 1;
     const StorePolicy policy = is_needed ? StorePolicy::kIfMarked : StorePolicy::kNever;
     FinishDownload(hash, FetchObject(hash, policy, condition));
   };

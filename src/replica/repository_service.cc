@@ -20,6 +20,8 @@ void SendObject(const HttpHeaders& headers, const RangeList& ranges, const HttpB
   HttpResponse response = ranges.empty() || ranges.back().GetEndOffset() > body.size()
                               ? MakeObjectResponse(headers, body)
                               : MakePartResponse(headers, body.Select(ranges));
+  if (const auto purge_revision = headers.GetNumber(kPurgeRevisionHeader))
+    response.headers.Add(kPurgeRevisionHeader, std::to_string(*purge_revision));
   object_count.Increment();
   byte_count.Increment(static_cast<double>(response.body.size()));
   responder.Send(std::move(response));
