@@ -119,7 +119,8 @@ def test_purged_file_stays_omitted(cluster, old, tree):
     for name in ("first", "second"):
         old.publish(write_tree(tree, {f"v2/bin/{name}": name}))
         assert '"/v2/bin/tool", which is purged' in run_import(cluster, old).stderr
-        assert name in list_names(cluster, "/v2/bin") and "tool" not in list_names(cluster, "/v2/bin")
+        names = list_names(cluster, "/v2/bin")
+        assert name in names and "tool" not in names
     old.publish(write_tree(tree, {"v2/bin/third": "third"}))
     run_import(cluster, old, "--allow=purged-content")
     assert_is_imported(cluster, tree)

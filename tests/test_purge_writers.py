@@ -169,7 +169,8 @@ def test_origin_does_not_fetch_a_purged_pack_that_a_replica_misses(cluster, tmp_
                                               for relay, port in zip(relays, ports)]
         wait_for_voters(replicas)
         relays[1].rewrite = lambda path, status, body: (404 if len(body) > 90_000 else status, body)
-        cluster.run_publisher_command("publish", write_tree(tmp_path / "app", RELEASE), "--path=app")
+        release = write_tree(tmp_path / "app", RELEASE)
+        cluster.run_publisher_command("publish", release, "--path=app")
         source.wait_for_revision(origin.get_revision())
         wait_until(lambda: get_status(failing_replica).get("missing_object"), "the failed sync")
         [(pack, _)] = list_copies(origin.directory, SECRET)

@@ -25,6 +25,9 @@ A large file has more window lengths, so the scan now derives all of them from o
 next publish stores its large files again, and such fragments in earlier packs are found only at zero runs and segment ends. A fragment of under 16 bytes has no
 window.
 
+Together with the windows of 512 bytes, the origin's CPU time for a dry run over 568 MB of files rose from 2.0 s to 3.9 s for a file of 3 kB, and from 3.2 s to
+9.0 s for one of 5 MB, in two alternating runs on a loaded machine. With `/usr/bin/git` as the content, neither version matched a pack.
+
 ## Tests
 
 `test_short_start_fragment_of_an_expired_file_is_purged`, and `ContentScannerTest.FindsTheFirstAndLastPageOfEachChunkOfEachSize`.
