@@ -203,7 +203,8 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   }
   // Replication::Commit syncs too, but a failure here is certain to have committed nothing.
   ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
-  if (lifetime_seconds_) draft.manifest.lifetime_seconds = *lifetime_seconds_;
+  draft.manifest.lifetime_seconds = lifetime_seconds_.value_or(
+      replication_.get()->GetOwnLifetimeSeconds().value_or(draft.manifest.lifetime_seconds));
   const Status status = replication_.get()->Commit(EncodeManifest(draft.manifest, signing_key),
                                                    request.checked_catalogs);
   if (absl::IsNotFound(status)) return status;
