@@ -19,7 +19,8 @@ A mount takes another's record only if it would otherwise have no revision, go b
 migrates the mounts that shared a record under 0.5.0: their old second record still counts, and leads to the old record in the cache.
 
 The first version ignored the [revocations](bugs/new-mount-inherits-voided-revision.md) and
-[withdrawals](bugs/new-mount-inherits-withdrawn-revision.md) that other mounts had recorded. An offline start now applies both.
+[withdrawals](bugs/new-mount-inherits-withdrawn-revision.md) that other mounts had recorded. Every start now applies both. A pilot also
+[takes the newer record](bugs/offline-pilot-ignores-prefetched-revision.md) of an installed mount with its sources and tag.
 
 Pilots with one ID still share files, so both records have slots. A writer locks a free one, and a reader takes the highest.
 

@@ -180,28 +180,61 @@ def test_pilot_in_an_outage_is_refused_on_a_revision_whose_withdrawal_the_cache_
 
 
 @needs_root
-@pytest.mark.parametrize("has_record", [False, True])
+@pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])
+@pytest.mark.parametrize("source", ["genuine", "stopped_copy", "running_copy"])
 def test_pilot_in_an_outage_never_gets_a_revision_that_the_cache_knows_to_be_void(
-        cluster, has_record):
+        cluster, source, options):
     cluster.origin.stop()
     directory = shutil.copytree(cluster.origin.directory, cluster.directory / "copy")
-    copy = Server("origin", directory, ["--key", cluster.keys / "signing.key"])
+    key_path = shutil.copy(cluster.keys / "signing.key", cluster.directory / "copy.key")
+    copy = Server("origin", directory, ["--key", key_path])
     run_zenith(*copy.arguments, "--next-revision", 100000)
     genuine, cluster.origin = cluster.origin, copy.start()
     publish_release(cluster, "voided")
-    assert run_pilot(cluster, copy.url).stdout == "voided"
+    assert run_pilot(cluster, copy.url, *options).stdout == "voided"
     copy.stop()
     cluster.origin = genuine.start()
     rotate_signing_key(cluster)
-    run_zenith("prefetch", start_mount(cluster, genuine.url).path / "app")
+    run_zenith("prefetch", start_mount(cluster, genuine.url, *options).path / "app")
     genuine.stop()
-    url = copy.url if has_record else genuine.url
-    assert run_pilot(cluster, url, "--timeout=2s").stdout == "1"
+    if source == "running_copy":
+        cluster.origin = copy.start()
+    url = genuine.url if source == "genuine" else copy.url
+    assert run_pilot(cluster, url, "--timeout=2s", *options).stdout == "1"
 
 
 @needs_root
-def test_first_pilot_of_a_tag_starts_although_the_cache_disk_is_full(cluster):
+@pytest.mark.parametrize("options", [[], ["--tag=stable"]], ids=["newest", "tag"])
+def test_pilot_in_an_outage_gets_what_a_mount_of_its_sources_has_prefetched(cluster, options):
+    assert run_pilot(cluster, cluster.origin.url, *options).stdout == "1"
+    mount = start_mount(cluster, cluster.origin.url, *options)
+    mount.wait_for_revision(publish_release(cluster, "2")["revision"])
+    run_zenith("prefetch", mount.path / "app")
+    cluster.origin.stop()
+    assert run_pilot(cluster, cluster.origin.url, *options).stdout == "2"
+
+
+@needs_root
+def test_pilot_of_a_lagging_mirror_is_refused_on_a_revision_whose_withdrawal_the_cache_has(cluster):
+    publish_release(cluster, "2")
+    with FaultRelay(cluster.origin.port) as relay:
+        lagging = cluster.start_replica(upstreams=[relay])
+        lagging.wait_for_revision(2)
+        relay.is_cut = True
+        assert run_pilot(cluster, lagging.url, "--tag=stable").stdout == "2"
+        cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+        run_zenith("prefetch", start_mount(cluster, cluster.origin.url, "--tag=stable").path)
+        job = run_pilot(cluster, lagging.url, "--tag=stable", expected_exit_code=1)
+        assert "never goes back from 2" in job.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("has_state_directory", [False, True])
+def test_new_kind_of_pilot_starts_although_the_cache_disk_is_full(
+        cluster, has_state_directory, monkeypatch):
     cache = cluster.directory / "cache"
+    if has_state_directory:
+        monkeypatch.setenv("XDG_STATE_HOME", str(cache / "state"))
     cache.mkdir()
     with contextlib.ExitStack() as stack:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m,mode=755", "tmpfs", cache], check=True)
@@ -209,7 +242,8 @@ def test_first_pilot_of_a_tag_starts_although_the_cache_disk_is_full(cluster):
         run_pilot(cluster, cluster.origin.url)
         with pytest.raises(OSError):
             (cache / "filler").write_bytes(bytes(16 << 20))
-        assert run_pilot(cluster, cluster.origin.url, "--tag=stable").stdout == "1"
+        option = "--pin-replicas" if has_state_directory else "--tag=stable"
+        assert run_pilot(cluster, cluster.origin.url, option).stdout == "1"
 
 
 def test_new_mount_removes_the_oldest_of_too_many_records(cluster):

@@ -18,4 +18,4 @@ The second record suffices if another mount has recorded the same key list.
 
 ## Tests
 
-`test_first_pilot_of_a_tag_starts_although_the_cache_disk_is_full`.
+`test_new_kind_of_pilot_starts_although_the_cache_disk_is_full`.

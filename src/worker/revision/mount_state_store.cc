@@ -13,6 +13,9 @@ std::string GetTagDirectory(const std::string& directory, std::string_view name)
   return fmt::format("{}/tags/{}", directory, ComputeHash(name));
 }
 
+// An installed mount stores there the ID that a pilot with its sources and tag has.
+std::string GetPilotIdPath(const std::string& directory) { return directory + "/trust/pilot-id"; }
+
 // A tag name has no slash, so this differs from every name of OpenTagRecord.
 std::string GetFollowedName(const Manifest& manifest, const std::string& tag) {
   return manifest.repository_name + "/" + tag;
@@ -75,9 +78,11 @@ Status MountStateStore::SaveRecord(RecordWriter& writer, const RecordWriter::Wri
                                    uint64_t floor_number, const VerifiedManifest& manifest,
                                    bool is_cache_optional) {
   const RecordWriter::Write write_floor = [&] {
-    return options_.floor != nullptr && floor_number != 0
-               ? options_.floor->RecordRevision(floor_number, manifest)
-               : OkStatus();
+    if (options_.floor == nullptr || floor_number == 0) return OkStatus();
+    const Status status = options_.floor->RecordRevision(floor_number, manifest);
+    // On a full disk, an earlier record of the mount point may have the number already.
+    return options_.floor->LoadInitialNumber(manifest.key_list) >= floor_number ? OkStatus()
+                                                                                : status;
   };
   // After a rotation, a later mount may trust the new root key, which has another floor.
   const bool is_floor_sufficient = is_cache_optional && options_.floor != nullptr &&
@@ -95,6 +100,11 @@ RecordWriter::Write MountStateStore::MakeManifestWrite(const VerifiedManifest& m
     // After a power loss, the record must still lead to what was cached.
     if (has_cached_objects && options_.tag.empty()) sync_objects_();
     ZENITH_RETURN_IF_ERROR(OpenTrustStore(GetTrustDirectory()).Save(manifest));
+    if (!options_.is_pilot) {
+      const auto file =
+          file_system_->OpenFile(GetPilotIdPath(GetDirectories().mount), OpenMode::kReadWrite);
+      if (file.ok()) (*file)->WriteAt(0, ComputePilotId(options_)).IgnoreError();
+    }
     if (is_directory_durable_) return OkStatus();
     for (std::string path = GetDirectories().mount;
          path.size() > options_.cache_directory.size();) {
@@ -108,7 +118,7 @@ RecordWriter::Write MountStateStore::MakeManifestWrite(const VerifiedManifest& m
 
 StatusOr<std::optional<VerifiedManifest>> MountStateStore::LoadManifest() {
   StatusOr<std::optional<VerifiedManifest>> stored = OpenTrustStore(GetTrustDirectory()).Load();
-  is_directory_durable_ = had_record_ = stored.ok() && *stored;
+  is_directory_durable_ = stored.ok() && *stored;
   if (options_.shared_record == nullptr || !options_.start_from_record) return stored;
   std::optional<VerifiedManifest> shared = options_.shared_record->Load(options_.trusted_root);
   if (!IsNewerRecord(shared, stored.value_or(std::nullopt))) {
@@ -140,7 +150,10 @@ std::vector<MountRecord> MountStateStore::LoadOtherRecords() const {
       shown.manifest = load_manifest(path);
       shown.number = shown.manifest != nullptr ? LoadNumber(path).value_or(0) : 0;
     }
-    records.push_back({adopted, shown});
+    const bool is_equivalent =
+        options_.is_pilot &&
+        ReadFile(*file_system_, GetPilotIdPath(directory), kKiB).value_or("") == options_.mount_id;
+    records.push_back({adopted, shown, is_equivalent});
   }
   return records;
 }
@@ -155,10 +168,11 @@ std::optional<VerifiedManifest> MountStateStore::InheritRecord(const VerifiedMan
     start.number = options_.tag.empty() ? adopted->manifest.revision
                                         : LoadFollowedNumber(adopted->manifest).value_or(0);
   }
-  if (had_record_ && is_online && !start.GoesBack()) return std::nullopt;
   const std::optional<MountRecord> record = SelectInheritedRecord(LoadOtherRecords(), start);
   if (!record) return std::nullopt;
-  if (!options_.tag.empty() && record->shown.number > 0)
+  // LoadFollowed discards a record that the inherited manifest voids.
+  if (!options_.tag.empty() &&
+      record->shown.number > LoadFollowed(*record->adopted).value_or(FollowedRecord()).number)
     WriteFollowed(record->shown, /*has_cached_objects=*/false).IgnoreError();
   return *record->adopted;
 }

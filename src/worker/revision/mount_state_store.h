@@ -103,7 +103,6 @@ class MountStateStore {
   const std::function<void()> sync_objects_;
   ErrorLog& errors_;
   const std::unique_ptr<FileSystem> file_system_;
-  bool had_record_ = false;  // In LoadManifest.
   std::atomic<bool> is_directory_durable_ = false;
 
   mutable Mutex mutex_;  // Never held across I/O.

@@ -73,6 +73,10 @@ std::string SelectRepositoryDirectory(FileSystem& file_system, const std::string
   return is_first ? base : fmt::format("{}/repositories/{}", base, key);
 }
 
+std::string ShortenIdentity(std::string_view text) {
+  return ComputeHash(text).ToHex().substr(0, 32);
+}
+
 std::string DescribeSources(const ClientOptions& options) {
   std::set<std::string_view> urls;
   for (const std::string& list : options.fetch.replica_urls) {
@@ -84,13 +88,16 @@ std::string DescribeSources(const ClientOptions& options) {
 
 }  // namespace
 
+std::string ComputePilotId(const ClientOptions& options) {
+  return ShortenIdentity(fmt::format("{} {}", DescribeSources(options), options.tag));
+}
+
 std::string ComputeMountId(const ClientOptions& options, const std::string& mount_point,
                            const std::string& store_directory) {
-  const std::string identity = options.is_pilot
-                                   ? fmt::format("{} {}", DescribeSources(options), options.tag)
-                                   : Quote(mount_point) + Quote(store_directory);
   const bool has_prefix = !store_directory.empty() && !options.is_default_cache;
-  return fmt::format("{}{:.32}", has_prefix ? kStorePrefix : "", ComputeHash(identity).ToHex());
+  return std::string(has_prefix ? kStorePrefix : "") +
+         (options.is_pilot ? ComputePilotId(options)
+                           : ShortenIdentity(Quote(mount_point) + Quote(store_directory)));
 }
 
 bool IsStoreInSharedCache(std::string_view mount_id) { return mount_id.starts_with(kStorePrefix); }

@@ -20,6 +20,9 @@ namespace zenith {
 std::string ComputeMountId(const ClientOptions& options, const std::string& mount_point,
                            const std::string& store_directory);
 
+// Returns the mount ID of a pilot with the sources and the tag of `options`, which are no store.
+std::string ComputePilotId(const ClientOptions& options);
+
 // True for the mount of a store in a cache that other sources may use too. Its manifest is usually
 // older than theirs, so none of their records applies to it.
 bool IsStoreInSharedCache(std::string_view mount_id);

@@ -37,6 +37,18 @@ std::optional<MountRecord> SelectInheritedRecord(std::vector<MountRecord> others
   const bool is_voided = std::ranges::any_of(others, voids_own);
   if (is_voided) std::erase_if(others, std::not_fn(voids_own));
   if (others.empty()) return std::nullopt;
+  if (const auto is_newer_equivalent =
+          [&](const MountRecord& record) {
+            return record.is_equivalent &&
+                   (start.adopted == nullptr ||
+                    CompareManifests(*record.adopted, *start.adopted) == ManifestOrder::kNewer);
+          };
+      std::ranges::any_of(others, is_newer_equivalent)) {
+    const MountRecord newest = std::ranges::max(others, {}, [&](const MountRecord& record) {
+      return std::pair(is_newer_equivalent(record), record.adopted->manifest.revision);
+    });
+    if (newest.shown.number >= start.get_min_number(newest.adopted->key_list)) return newest;
+  }
   const auto reaches_floor = [&](const MountRecord& record) {
     const uint64_t min_number = start.get_min_number(record.adopted->key_list);
     return min_number > 0 && record.shown.number >= min_number;

@@ -21,6 +21,8 @@ struct MountRecord {
   // What that mount shows under the new mount's tag, or without a tag. Number 0 may have no
   // manifest.
   FollowedRecord shown;
+  // The new mount is a pilot's, and that mount has the same sources and tag.
+  bool is_equivalent = false;
 };
 
 // The new mount, after it has loaded its own record and asked its sources.
@@ -36,6 +38,7 @@ struct MountStart {
 // Returns one of `others` only if the mount would otherwise:
 // - start on a manifest that one of them voids;
 // - have no revision, because it has no record and is offline;
+// - start a pilot below what its own sources have delivered to an equivalent mount;
 // - go back, as after an upgrade from a version whose mounts shared one record.
 // Never returns a revision that any of the manifests voids.
 std::optional<MountRecord> SelectInheritedRecord(std::vector<MountRecord> others,

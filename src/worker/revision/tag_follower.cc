@@ -13,9 +13,9 @@ Status TagFollower::Start() {
     if (!options_.start_from_record) return status;
     LogWarning("the record of tag {} is unreadable: {}", Quote(options_.tag), status);
   }
+  if (!options_.start_from_record) AdoptRecordedWithdrawal();
   const bool is_offline = !tracker_.GetLastContactTime();
   if (options_.start_from_record || (is_offline && GetRevision().number != 0)) {
-    if (!options_.start_from_record) AdoptRecordedWithdrawal();
     // No job may start on a withdrawn revision before the first Update.
     const auto tagged = LookUpState(catalogs_.local_reader(), tracker_.GetManifest()->manifest);
     const MutexLock lock(mutex_);
@@ -38,6 +38,7 @@ Status TagFollower::Start() {
 
 void TagFollower::AdoptRecordedWithdrawal() {
   const uint64_t number = GetRevision().number;
+  if (number == 0) return;
   for (const MountRecord& other : state_.LoadOtherRecords()) {
     const auto tagged = LookUpState(catalogs_.local_reader(), other.adopted->manifest);
     if (tagged.ok() && tagged->revision.number < number && tagged->highest_number >= number)

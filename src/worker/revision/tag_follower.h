@@ -66,7 +66,7 @@ class TagFollower {
   uint64_t GetExportedNumber(const Manifest& manifest) const;
   StatusOr<TagState> LookUpState(const TreeReader& reader, const Manifest& manifest) const;
   Status LoadRecord();
-  // For an offline start. Adopts a manifest of another mount of the cache that withdraws the
+  // For a new mount. Adopts a manifest of another mount of the cache that withdraws the
   // followed revision, which therefore stays.
   void AdoptRecordedWithdrawal();
   // A purge, or the origin's loss of one, gives the followed number another root catalog. Takes
