@@ -288,6 +288,7 @@ def test_parallel_job_with_a_post_command_is_refused_at_submission(node):
 def test_job_s_libraries_and_locale_do_not_reach_the_wrapper(node):
     node.run("mkdir libraries; echo invalid >libraries/libtinfo.so.6")
     variables = {"LD_LIBRARY_PATH": "/mnt/shared/libraries", "LC_ALL": "absent", "PS1": "prompt"}
+    variables |= dict.fromkeys(["name", "saved_name", "path", "value", "run"], "own")
     start_htcondor(node)
     environment = " ".join(f"{name}={value}" for name, value in variables.items())
     (node.shared_directory / "job.submit").write_text(

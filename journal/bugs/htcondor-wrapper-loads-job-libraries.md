@@ -24,3 +24,7 @@ The wrapper's first line sets those variables aside with `env -S`, which links o
 ## Cost
 
 Two more executions per job. One of those variables that is empty becomes unset. A job's own, incompatible C library still breaks `env`.
+bash still resets its own variables, such as `IFS`. `test_htcondor_job_starts_with_its_exact_environment` is expected to fail for both.
+
+Tried: a static program as the wrapper, which saves all variables under other names and restores them after the scripts. It fixed both
+cases, and passed `tests/test_htcondor.py`. It adds a built file to the package, which the reproduction scripts do not install yet.
