@@ -3,6 +3,7 @@
 import contextlib
 import random
 import shutil
+import subprocess
 
 import pytest
 
@@ -12,7 +13,7 @@ from harness.replication import (
     assert_converges, assert_publish_is_refused, create_origin, publish, start_group,
 )
 from harness.repositories import (
-    destroy_disk, get_status, list_objects, wait_for_problem, wait_for_voters,
+    destroy_disk, get_status, list_objects, mount_small_disk, wait_for_problem, wait_for_voters,
 )
 from test_standby import (  # noqa: F401 (fixture)
     LONG_TIMEOUT_OPTION, SHORT_TIMEOUT_OPTION, shorten_timeout, start_standby, wait_for_standby,
@@ -196,6 +197,16 @@ def test_origin_on_the_moved_directory_of_an_old_mirror_needs_the_next_revision(
     mirror.directory.rename(origin.directory)
     for _ in range(2):  # The first start creates an index.
         assert "--next-revision" in get_status(origin.restart())["problem"]
+
+
+def test_status_warns_of_an_origin_with_a_full_disk(cluster):
+    with mount_small_disk(cluster.directory / "origin", "16m") as disk:
+        origin = cluster.start_origin()
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=1M"], capture_output=True)
+        wait_until(lambda: "no space left" in get_status(origin).get("warning", ""), "the warning")
+        (disk / "filler").unlink()
+        wait_until(lambda: "warning" not in get_status(origin), "the end of the warning")
+        origin.stop()
 
 
 def test_status_names_the_replicas_that_keep_the_origin_from_confirming(cluster):

@@ -123,7 +123,7 @@ def test_wait_ends_only_once_every_site_has_the_tag(cluster):
 
 
 def wait_for_refusal(cluster, expected, *options, server=None):
-    """Every wait must fail. The short timeout also limits each request, which gives other errors."""
+    """Every wait must fail. The short timeout also limits each request, with other errors."""
     wait_until(lambda: expected in run_sites(cluster, "--wait", "--timeout=1s", *options,
                                              server=server, expected_exit_code=1).stderr)
 
@@ -160,6 +160,9 @@ def test_wait_accepts_no_push_of_an_earlier_release_at_the_path(cluster):
 
 
 def test_replica_that_has_missed_a_key_change_causes_no_second_report(cluster):
+    def count_reports():
+        return cluster.origin.get_metric("zenith_origin_site_reports_total")
+
     cluster.start_origin()
     with FaultRelay(cluster.origin.port) as relay:
         mirror = cluster.start_replica(upstreams=[relay.url])
@@ -168,10 +171,10 @@ def test_replica_that_has_missed_a_key_change_causes_no_second_report(cluster):
         change_keys(cluster, "add", generate_key(cluster, "other")[1], "--publisher=other",
                     "--prefix=/other")
         start_site(cluster, "site", allowed=[cluster.origin, mirror])
-        wait_until(lambda: cluster.origin.get_metric("zenith_origin_site_reports_total") > 20)
+        wait_until(lambda: count_reports() > 20)
         relay.paths.clear()
-        count = cluster.origin.get_metric("zenith_origin_site_reports_total")
-        wait_until(lambda: cluster.origin.get_metric("zenith_origin_site_reports_total") > count + 5)
+        count = count_reports()
+        wait_until(lambda: count_reports() > count + 5)
         assert "/sites" not in relay.paths
         assert wait_for_site(cluster, "site")["state"] == "current"
 

@@ -14,7 +14,7 @@ Nothing summed up the replicas' states, and the table omitted warnings.
 
 ## Fix
 
-The origin warns while too few replicas can confirm, and names the obstacle of each. A replica warns while it cannot sync. The table shows warnings. `/health` still passes,
+The origin warns while too few replicas can confirm, and names the obstacle of each. It also warns of its own full disk, and of an absent signing key. A replica warns while it cannot sync. The table shows warnings. `/health` still passes,
 since the server serves its manifest.
 
 ## Tests

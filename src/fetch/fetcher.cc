@@ -145,7 +145,7 @@ void FetcherImpl::SendRequest(HttpClientRequest request, HttpClient::Callback ca
   std::vector<int> proxies = selector_.RankProxies(manifest_key_);
   // Only the first proxy counts the worker.
   if (request.url == kWorkerReportUrlPath) {
-    std::ranges::stable_partition(proxies, [&](int proxy) {
+    std::stable_partition(proxies.begin(), proxies.end(), [&](int proxy) {
       return selector_.TakesReports(proxy) && !selector_.IsBackupProxy(proxy) &&
              selector_.IsProxyHealthy(proxy);
     });

@@ -207,6 +207,17 @@ class ReplicationImpl final : public Replication {
         keys, HasReplicas() ? GetMonotonicTime() - quorum_time : Duration(0));
   }
 
+  // Reads the disk, which a request for the status must not.
+  void UpdateOwnWarning() {
+    Status status;
+    if (CheckReady().ok()) {
+      status = FindSigningKey(*repository_.GetHead()).status();
+      status.Update(CheckSpaceForUpload(repository_, 1, "origin"));
+    }
+    const MutexLock lock(warning_mutex_);
+    own_warning_ = status.ok() ? "" : fmt::format("publishes fail: {}", status);
+  }
+
   std::vector<PublicKey> ListPublicKeys() const {
     std::vector<PublicKey> keys;
     for (const PrivateKey& key : options_.get_signing_keys()) keys.push_back(key.public_key());
@@ -266,6 +277,8 @@ class ReplicationImpl final : public Replication {
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::stop_source request_stop_source_;  // Requests continue until the epoch is closed.
   std::atomic<bool> was_ready_ = false;
+  Mutex warning_mutex_;
+  std::string own_warning_ ABSL_GUARDED_BY(warning_mutex_);
 
   // Each member is destroyed, and its threads joined, before the members that those threads use.
   MachineDriver<OriginState> machine_;
@@ -279,6 +292,8 @@ class ReplicationImpl final : public Replication {
       [this] { return machine_.Read([](const OriginState& state) { return state.is_serving; }); },
       [this](NodeStatus& status) {
         machine_.Read([&](const OriginState& state) { AddStatus(state, status); });
+        const MutexLock lock(warning_mutex_);
+        if (status.warning.empty()) status.warning = own_warning_;
       }};
   Synchronizer synchronizer_{&repository_,
                              {.trusted_root = options_.trusted_root,
@@ -290,7 +305,10 @@ class ReplicationImpl final : public Replication {
   Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};
   RecoveryTasks tasks_{&repository_, &synchronizer_, &repairer_, http_.get(), stop_token_};
   std::jthread timestamp_thread_{[this] {
-    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) IssueTimestamp();
+    while (SleepUnlessStopped(kTimestampIssueInterval, stop_token_)) {
+      IssueTimestamp();
+      UpdateOwnWarning();
+    }
   }};
 };
 
