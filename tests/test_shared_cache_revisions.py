@@ -237,7 +237,7 @@ def test_new_kind_of_pilot_starts_although_the_cache_disk_is_full(
         monkeypatch.setenv("XDG_STATE_HOME", str(cache / "state"))
     cache.mkdir()
     with contextlib.ExitStack() as stack:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m,mode=755", "tmpfs", cache], check=True)
+        subprocess.check_call(["mount", "-t", "tmpfs", "-o", "size=16m,mode=755", "tmpfs", cache])
         stack.callback(subprocess.run, ["umount", "--lazy", cache], check=True)
         run_pilot(cluster, cluster.origin.url)
         with pytest.raises(OSError):

@@ -270,7 +270,10 @@ class ImageVerifier {
   // Files with equal content and an equal location are read once.
   Status VerifyContents() {
     std::ranges::sort(files_, {}, &StoredFile::GetOrder);
-    files_.erase(std::ranges::unique(files_, {}, &StoredFile::GetOrder).begin(), files_.end());
+    const auto is_same = [](const StoredFile& left, const StoredFile& right) {
+      return left.GetOrder() == right.GetOrder();
+    };
+    files_.erase(std::unique(files_.begin(), files_.end(), is_same), files_.end());
     std::vector<std::span<const StoredFile>> tasks;
     for (std::span<const StoredFile> rest = files_; !rest.empty();) {
       size_t count = 0;
