@@ -26,6 +26,7 @@ All but the last were rejected on paper.
 - The record in `purge-suspects/` is durable before the object is written. While one exists, the proxy reports no purge.
 - The query is a range request for one byte. `HEAD` was tried first, and failed with status 501 behind a relay.
 - A sibling passes a suspect object on with `Zenith-Suspect`, and the recipient does not store it. So the requirement no longer names upstreams.
+  An accepted object enters the shared log again. Without that, its second copy was lost in 1 of 20 runs of a test.
 - The proxy now applies a purge when it first sees the manifest, and not after that upstream's sweep, which can take minutes.
 
 ## Cost

@@ -1,8 +1,10 @@
 """A proxy that reports a purge has no copy, whatever its upstreams and siblings deliver."""
 
 import contextlib
+import itertools
 import random
 import shutil
+import time
 import types
 import urllib.request
 
@@ -144,11 +146,31 @@ def test_mirror_that_catches_up_costs_no_later_release(cluster, site):
 def share_pack(proxies, url, marker):
     """Two workers use a pack, so both of `proxies` keep it."""
     def is_shared():
-        for worker_id in (1, 2):
-            fetch_through(proxies[0], url, {"Zenith-Fetch": f"worker={worker_id}"})
+        for proxy, worker_id in itertools.product(proxies, (1, 2)):
+            fetch_through(proxy, url, {"Zenith-Fetch": f"worker={worker_id}"})
         return all(list_copies(proxy.directory, marker) for proxy in proxies)
 
     wait_until(is_shared, "two copies")
+
+
+def test_sibling_copies_a_suspect_pack_once_it_is_accepted(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    proxies = link_siblings([cluster.start_proxy() for _ in range(2)])
+
+    def count_copies():
+        return sum(bool(list_copies(proxy.directory, LATER_CONTENT[:64])) for proxy in proxies)
+
+    with block_sweep(origin):
+        purge(cluster, "app/etc/licence", "--timeout=0", expected_exit_code=EXIT_UNCONFIRMED)
+        for proxy in proxies:
+            wait_for_upstreams(proxy)
+        url = f"{origin.url}/{publish_later_pack(cluster)}"
+        for proxy, worker_id in itertools.product(proxies, (1, 2)):
+            fetch_through(proxy, url, {"Zenith-Fetch": f"worker={worker_id}"})
+        wait_until(count_copies, "the first copy")
+        time.sleep(1)  # The sibling's attempt to copy it leaves no trace.
+    wait_until(lambda: count_copies() == 2, "the second copy")
 
 
 def empty_proxy(proxy):

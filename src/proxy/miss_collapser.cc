@@ -294,8 +294,8 @@ void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& rou
         route.IsSibling()
             ? cache_.suspects().AdmitFromSibling(hash, result->headers.Contains(kSuspectHeader))
             : cache_.suspects().AdmitFromUpstream(
-                  hash, received->IsWhole() ? result->body : std::string_view(), source_url,
-                  start_time);
+                  received->object, received->IsWhole() ? result->body : std::string_view(),
+                  source_url, start_time);
     const MissResult stored{
         .body = is_admitted ? cache_.Store(*received, std::move(result->body), inventory_count)
                             : HttpBody::FromString(std::move(result->body)),

@@ -49,7 +49,7 @@ class SiteProxy final : public Proxy {
         traces_(options, parts_, fetcher_, shared_objects_, std::move(trace_client),
                 std::bind_front(&SiteReporter::RecordTrace, &reporter_)),
         purges_(options, &manifests_, &cache_, &purge_record_, &suspects_, client_.get(),
-                [this](const std::string& url) { FollowIfAllowed(url); }) {
+                &shared_objects_, [this](const std::string& url) { FollowIfAllowed(url); }) {
     const bool warms_up = options.warms_up_connections;
     for (const Url& url : options.allowed_upstreams) FollowUpstream(url.ToString(), warms_up, {});
     directory_->Start(manifests_, *client_,

@@ -29,6 +29,7 @@ class PurgeFollower {
 
   PurgeFollower(const ProxyOptions& options, const ManifestCache* manifests, ProxyCache* cache,
                 PurgeRecord* record, SuspectObjects* suspects, HttpClient* client,
+                SharedObjectLog* shared_objects,
                 std::function<void(const std::string& url)> follow_upstream)
       : manifests_(*manifests),
         cache_(*cache),
@@ -36,7 +37,7 @@ class PurgeFollower {
         suspects_(*suspects),
         follow_upstream_(std::move(follow_upstream)),
         trusted_roots_(options.trusted_roots),
-        resolver_(*record, *suspects, *cache, *client) {}
+        resolver_(*record, *suspects, *cache, *client, *shared_objects) {}
 
   void Stop() { thread_ = {}; }
 

@@ -32,9 +32,9 @@ bool SuspectObjects::HasPurged(const std::string& url, MonotonicTime time) const
   return found != purge_times_->end() && found->second <= time;
 }
 
-bool SuspectObjects::AdmitFromUpstream(const Hash& hash, std::string_view bytes,
+bool SuspectObjects::AdmitFromUpstream(const ObjectRef& object, std::string_view bytes,
                                        const std::string& url, MonotonicTime start_time) {
-  const HashPrefix prefix = GetHashPrefix(hash);
+  const HashPrefix prefix = GetHashPrefix(object.hash);
   if (const MutexLock lock(mutex_); HasPurged(url, start_time)) {
     unstored_objects_.Erase(prefix);
     return true;
@@ -48,7 +48,7 @@ bool SuspectObjects::AdmitFromUpstream(const Hash& hash, std::string_view bytes,
   }
   unstored_objects_.Erase(prefix);
   Suspect& suspect = suspects_[prefix];
-  suspect = {hash, url, GetMonotonicTime(), suspect.is_saved};
+  suspect = {object.hash, url, GetMonotonicTime(), suspect.is_saved, object.size};
   return true;
 }
 

@@ -11,6 +11,7 @@
 #include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "base/status.h"
+#include "format/object_ref.h"
 #include "store/hash_prefix.h"
 
 namespace zenith {
@@ -27,6 +28,7 @@ class SuspectObjects {
     std::string upstream_url;
     MonotonicTime delivery_time;
     bool is_saved = false;
+    uint64_t size = 0;  // Unknown after a restart.
   };
 
   // Reads the records below `cache_directory`.
@@ -37,7 +39,7 @@ class SuspectObjects {
 
   // Call one of these before a downloaded object is stored. They return whether it may be.
   // `bytes` are the object, or empty if only ranges have arrived.
-  bool AdmitFromUpstream(const Hash& hash, std::string_view bytes, const std::string& url,
+  bool AdmitFromUpstream(const ObjectRef& object, std::string_view bytes, const std::string& url,
                          MonotonicTime start_time);
   bool AdmitFromSibling(const Hash& hash, bool is_suspect);
   // Makes the record of an admitted object durable, if it has one. Waits for the disk.

@@ -47,8 +47,13 @@ StatusOr<std::optional<uint64_t>> FetchCompletedRevision(HttpClient& client, con
 }  // namespace
 
 SuspectResolver::SuspectResolver(const PurgeRecord& record, SuspectObjects& suspects,
-                                 ProxyCache& cache, HttpClient& client)
-    : record_(record), suspects_(suspects), cache_(cache), client_(client) {
+                                 ProxyCache& cache, HttpClient& client,
+                                 SharedObjectLog& shared_objects)
+    : record_(record),
+      suspects_(suspects),
+      cache_(cache),
+      client_(client),
+      shared_objects_(shared_objects) {
   if (record_.HasPurge()) SuspectAllUpstreams();
 }
 
@@ -155,6 +160,8 @@ Status SuspectResolver::ResolveSuspects(const std::stop_token& stop_token) {
         SendRequest(client_, url + MakeObjectUrlPath(suspect.hash), ByteRange{0, 1}, stop_token));
     if (response.ToStatus().ok()) {
       suspects_.Remove(suspect.hash);
+      // No sibling has kept a copy so far.
+      shared_objects_.RecordStore({{suspect.hash, suspect.size}});
       return OkStatus();
     }
     // Otherwise it may be an object of another repository, which must stay cacheable.

@@ -10,6 +10,7 @@
 #include "proxy/manifest_cache.h"
 #include "proxy/proxy_cache.h"
 #include "proxy/purge_record.h"
+#include "proxy/siblings/shared_object_log.h"
 
 namespace zenith {
 
@@ -17,7 +18,7 @@ namespace zenith {
 class SuspectResolver {
  public:
   SuspectResolver(const PurgeRecord& record, SuspectObjects& suspects, ProxyCache& cache,
-                  HttpClient& client);
+                  HttpClient& client, SharedObjectLog& shared_objects);
 
   ObjectLoader MakeLoader(const std::string& upstream_url, const std::stop_token& stop_token);
   // Returns the hash of the first key list, because two repositories may have the same name.
@@ -50,6 +51,7 @@ class SuspectResolver {
   SuspectObjects& suspects_;
   ProxyCache& cache_;
   HttpClient& client_;
+  SharedObjectLog& shared_objects_;
   std::map<std::string, Upstream> upstreams_;
   LruCache<Hash, Hash> repository_ids_{4096};  // By the hash of a key list.
 };
