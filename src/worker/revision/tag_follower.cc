@@ -92,6 +92,9 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   const MutexLock update_lock(update_mutex_);
   const ManifestPtr manifest = tracker_.GetManifest();
   const uint64_t export_number = GetExportedNumber(manifest->manifest);
+  // A restarted daemon serves before its first poll has read the store's index.
+  if (options_.tag == kExportTag && options_.start_from_record && export_number == 0)
+    return std::nullopt;
   const TreeReader& reader = catalogs_.blocking_reader();
   StatusOr<TagState> tagged = LookUpState(reader, manifest->manifest);
   MutexLock lock(mutex_);
