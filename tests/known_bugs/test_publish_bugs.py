@@ -1,13 +1,25 @@
 """Open bugs of the publisher's commands. Each docstring starts with the id in journal/bugs/."""
 
+import os
 import random
 from pathlib import Path
 
 import pytest
 
+from harness.trees import write_tree
 from test_publish_conflicts import check_restarted_publish
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
+
+
+def test_link_count_follows_the_removal_of_a_name(cluster, tmp_path):
+    """link-count-outlasts-a-removed-name"""
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", {"first": "content"})
+    os.link(source / "first", source / "second")
+    cluster.publish(source, "app")
+    cluster.run_publisher_command("rm", "app/second")
+    assert (cluster.start_mount().path / "app/first").stat().st_nlink == 1
 
 
 def test_cost_of_a_rollback_does_not_grow_with_the_subtree(cluster):
