@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import shutil
 import subprocess
 
@@ -131,9 +132,10 @@ def test_replica_checks_what_a_repaired_catalog_reaches_before_it_votes(cluster)
     for file in lost_files:
         file.unlink()
     replica.start()
-    wait_until(lambda: "still corrupt" in replica.read_log(), "the check at the start")
+    wait_until(lambda: re.search(r", [1-9]\d* still corrupt", replica.read_log()), "the check")
+    log = replica.read_log()  # After the first copy, it also names the pack.
     for file in lost_files:
-        if file.name in replica.read_log():
+        if file.name in log:
             shutil.copy(origin.directory / file.relative_to(replica.directory), file)
     assert not all(file.exists() for file in lost_files)
     origin.start()
