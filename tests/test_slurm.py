@@ -848,7 +848,7 @@ def test_plugin_imports_only_functions_whose_abi_is_the_same_in_all_releases(sta
     assert {name for name in symbols.split() if name.startswith(("slurm", "spank"))} == {
         "slurm_api_version", "slurm_error", "slurm_hostlist_create", "slurm_hostlist_destroy",
         "slurm_hostlist_shift", "spank_context", "spank_get_item", "spank_getenv", "spank_remote",
-        "spank_setenv", "spank_unsetenv",
+        "spank_job_control_setenv", "spank_setenv", "spank_unsetenv",
     }
 
 
