@@ -1,0 +1,98 @@
+"""The open bugs that fail or misreport jobs. Each test states the correct behaviour."""
+
+import subprocess
+
+import pytest
+
+from harness import run_zenith, wait_until
+from harness.fault_relay import FaultRelay
+from harness.replication import EXIT_UNCONFIRMED, start_group
+from harness.repositories import destroy_disk
+from test_exec import LIST_PROCESSES, find_caller_pid, make_exec, node  # noqa: F401
+from test_site_reports import get_usage, publish_releases, start_site, wait_for_site
+
+pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
+
+# A fetch fails after at most four corrupt replies, and the kernel repeats a failed read once.
+CORRUPT_REPLY_COUNT = 10
+
+
+def test_usage_lists_no_release_as_unused_that_is_newer_than_the_period(cluster):
+    cluster.start_origin()
+    publish_releases(cluster, 1)
+    start_site(cluster, "site")
+    wait_for_site(cluster, "site")
+    usage = wait_until(lambda: get_usage(cluster, "--unused=180d"), "the usage", timeout=30)
+    assert usage["releases"] == []
+
+
+def test_jobs_start_after_the_origin_has_lost_a_move_that_followed_a_backward_move(cluster):
+    (replica,) = start_group(cluster, 1)
+    for version in ("1", "2", "3"):
+        cluster.publish({"file": version}, "app", "--tag=stable", "--move-tag")
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    replica.stop()
+    cluster.run_publisher_command("tag", "stable", 2, "--force", "--confirm-timeout=1ms",
+                                  expected_exit_code=EXIT_UNCONFIRMED)
+    mount = cluster.start_mount("--tag=stable", sources=[cluster.origin, replica])
+    mount.wait_for_revision(2)
+    destroy_disk(cluster.origin)
+    replica.start()
+    cluster.origin.start()
+    cluster.publish({"file": "later"}, "other")
+    wait_until(lambda: "never goes back" in mount.get_status()["problem"], timeout=30)
+    job = run_zenith("run", mount.path, "--", "true", expected_exit_code=None)
+    assert job.returncode == 0, job.stderr
+
+
+def test_unused_tag_of_a_cached_tree_resolves_offline_without_a_prefetch(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": "cached"}, "app", "--tag=stable")
+    mount = cluster.start_mount("--timeout=5s")
+    command = ["--", "cat", mount.path / "app/file"]
+    assert run_zenith("run", mount.path, *command).stdout == "cached"
+    cluster.origin.stop()
+    job = run_zenith("run", mount.path, "--tag=stable", *command, expected_exit_code=None)
+    assert job.stdout == "cached", job.stderr
+
+
+def test_read_of_the_live_tree_outlasts_corrupt_replies(cluster):
+    corrupt_paths = []
+
+    def corrupt_reply(path, status_code, body):
+        if "/objects/" not in path or len(corrupt_paths) >= CORRUPT_REPLY_COUNT:
+            return status_code, body
+        corrupt_paths.append(path)
+        return status_code, bytes(byte ^ 0xFF for byte in body)
+
+    cluster.start_origin()
+    cluster.publish({"file": "content" * 1000}, "app")
+    with FaultRelay(cluster.origin.port) as relay:
+        path = cluster.start_mount("--no-prefetch", sources=[relay]).path / "app/file"
+        path.stat()
+        relay.rewrite = corrupt_reply
+        reader = subprocess.run(["cat", path], capture_output=True, text=True, timeout=50)
+        assert reader.returncode == 0, reader.stderr
+
+
+def test_nothing_outlives_a_command_that_is_killed_with_its_keeper(node):  # noqa: F811
+    """The processes that remain end with the node's PID namespace."""
+    node.write_script("job", "setsid sleep 1000 & touch waiting; exec sleep 1000")
+    job = node.start(f"setsid --wait {make_exec(node)} ./job >/dev/null 2>&1")
+    wait_until(lambda: (node.shared_directory / "waiting").exists())
+    process_ids = f"{find_caller_pid(node)} {node.run('pgrep zenith-keeper')}"
+    # SIGSTOP keeps either process from reacting to the death of the other.
+    node.run(f"kill -STOP {process_ids}; kill -KILL {process_ids}")
+    job.communicate(timeout=30)
+    wait_until(lambda: node.run(LIST_PROCESSES) == "", "the end of all processes", timeout=10)
+
+
+def test_job_starts_beside_an_unrelated_overlay_with_a_dead_layer(start_worker_node):
+    output = start_worker_node().run("""
+        mkdir -m 700 /run/private; mkdir /run/private/dead /run/site /run/export /mnt/project
+        fuse-overlayfs -o lowerdir=/run/export /run/private/dead >/dev/null 2>&1
+        mount -t overlay overlay /mnt/project -o lowerdir=/run/site:/run/private/dead
+        umount --force /run/private/dead
+        zenith run --all -- cat /mnt/sw/app/file 2>&1 || :
+    """)
+    assert output == "one"
