@@ -46,8 +46,8 @@ Each cell has the median and the range of the runs, in ms unless stated. Bold me
 | Warm proxy | 921 (905–996) | 965 (859–1,138) | 929 (884–929) | **983** (958–1,125) |
 | All in the worker's cache | 516 (494–533) | **540** (520–609) | 502 (497–555) | **558** (532–634) |
 
-- `ls -l` now [sends a request for each entry](bugs/ls-fails-on-fusemount.md). Only its ranges and the export's do not overlap.
-- `zenith exec` took 2 to 5 ms longer, and `zenith prefetch` 3 to 11%. Both series agree in direction, but the ranges overlap.
+- `ls -l` now [sends a request for each entry](bugs/ls-fails-on-fusemount.md).
+- `zenith exec` took 2 to 5 ms longer, and `zenith prefetch` 3 to 11%. Both series agree in direction, but the ranges overlap, except for the warm proxy in the second.
 - A purge took about 80 ms, or 18%, longer. That is within the range of 0.5.0 only because of one slow run in each series.
 - The two series disagree on `zenith run`, and only the first shows a faster publish of the tree.
 - The first series lacked `mksquashfs`, which 0.5.0 needs and the later commits do not. The second was run for that reason.
