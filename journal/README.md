@@ -20,7 +20,7 @@ An entry describes the code and the figures of its time, and names at its top an
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md), [40 machines](separate-machines.md), [saturated links](saturated-links.md), [where a storm's time goes](where-the-time-goes.md) |
 | Targets | [Which speed targets are met and missed](targets.md), [the figures of 0.3.0 and 0.4.0](earlier-performance.md), [what the fixes since 0.5.0 cost](cost-of-fixes.md) |
 | Structure | [One mechanism per job](one-mechanism.md) |
-| Checks | [History checker](history-checker.md), [which checks run where](ci-time.md), [repeatable checks](ci-determinism.md), [the unit tests' clock and seeds](test-clock.md), [the sweep of the fault scripts](fault-sweep.md), [tests that were loosened](loosened-tests.md) |
+| Checks | [History checker](history-checker.md), [which checks run where](ci-time.md), [repeatable checks](ci-determinism.md), [the unit tests' clock and seeds](test-clock.md), [the sweep of the fault scripts](fault-sweep.md), [tests that were loosened](loosened-tests.md), [what the fixes after 0.5.0 left open](unfixed-bugs.md) |
 | Reviews by models | [Assumptions](assumption-review.md), [the guides](user-review.md), [the launcher and the Slurm plugin](pinning-review.md), [the promises after the redesign](second-promise-check.md), [power loss after the redesign](power-loss-check.md), [the caveats](caveat-review.md), [the promises of 0.3.0](third-promise-check.md), [those of 0.5.0 about servers](fourth-promise-check.md) and [about workers and sites](fourth-promise-check-workers.md) |
 
 [experiments/](experiments) holds code that was measured and not adopted.

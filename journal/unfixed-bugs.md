@@ -1,0 +1,48 @@
+# What the fixes after 0.5.0 left open
+
+The [README](../README.md#limits-and-open-bugs) and the [known issues](../docs/known-issues.md) describe each open bug for users. This page says what was tried.
+[The cost of the fixes](cost-of-fixes.md) has the measurements.
+
+## Checks
+
+All 102 scripts of lost data, leaks and wrong answers passed at fa646f56. Three models tested 231cc515, and found 36 further bugs. Six more tried to break the fixes, and found
+33, many of them regressions. Two fixes needed three attempts: the records of mounts in a shared cache, and the ages in `expire` after a publish of the parent.
+The last tester still found five bugs, and nobody has tested the fixes for those.
+
+## Losses and wrong answers
+
+| Bug | State |
+|---|---|
+| Unsigned confirmations, a redirected new replica, reused revision numbers, a decayed pack, forged statuses and heartbeats, no review after a takeover, new releases in `usage --unused` | [Designs only](remaining-trust-in-servers.md). Nothing was built, so none has had a real attempt. |
+| A proxy without `--trust` follows anybody's purge; an unsigned `gc` report | Not attempted. A forged purge revision now also persists in the cache's `purge-revisions`. |
+| A symlink beyond the top million entries | Four designs, none built. It needs an index of the links. |
+| A stale link count | It needs a new format. |
+| HTCondor's `PostCmd`, a later `STARTD.STARTER`, and three kinds of transferred files | Attempts failed; their bug files have them. |
+| A purged file that CernVM-FS moves; very short pieces in expired packs | Fixed in part. |
+| A purged file on the origin in two runs of a rolling upgrade | Three causes of that symptom are fixed. None is proven to be the one. |
+| Warm reads through overlayfs before Linux 6.5 | Not reproduced, for lack of such a kernel outside emulation. |
+
+The rows that the known issues mark with † have no test. Neither have the slow vote after a replica's crash, `ENOMEM` and `ESTALE` around a switch, and a cached file
+after 256 later publishes, which five attempts did not reproduce.
+
+## Regressions that were kept
+
+- A warm `ls -lR` on format 2 takes five to six times as long, because no answer depends on the caller's name any more.
+- Every HTCondor job passes through a shell script, so one whose `LD_LIBRARY_PATH` has another `libc.so.6` does not start. A static wrapper program passed the HTCondor tests, and was not adopted yet
+  because it adds a file to every installation.
+- An ordinary user's `zenith exec` is refused if a live subdirectory of the covered mount is bound in a directory that users can write.
+- A restarted mirror serves no manifest until it reaches the origin or a quorum.
+- `expire --keep-last` refuses more often: after `gc` has expired revisions since a kept, tagged release, and after a publish of the parent that changed only a part of an entry.
+- An image with a 32-digit hexadecimal part in a URL, as Java's download links have, needs `--keep-setting`.
+
+## Seen, and left alone
+
+- A forged format version or purge list survives the procedure for a stolen signing key.
+- A running mount of 0.5.0 can move the first mount of its cache forward when that is mounted again.
+- `zenith run` prints no warning on a mount that can adopt nothing. Its status and probe show it.
+- A publish that a guard refuses after the upload leaves its content on the servers until `gc`.
+- A reload ignores `allow-other` in the configuration file.
+- A transaction whose base revision a takeover has dropped is told to rebase, and is then refused.
+- The simulation now promotes the restarted server in its scenarios with a standby, so it no longer shows that a replaced origin recovers unaided.
+- `late_rotation_blocks_successor`, `fill_from_sibling_starves_readers` and `restored_successor_loses_its_replicas` passed in their last runs. They stay listed, because no test of the project shows a fix.
+- The expected failures are not strict.
