@@ -84,6 +84,9 @@ TEST_F(InodeTableTest, HardLinksShareANumberThatNoOtherInodeHas) {
     shared_number = first.inode_number;
     EXPECT_NE(shared_number, preferred_number);
     EXPECT_LE(shared_number, UINT32_MAX);
+    const LookupResult second = AddFile(table, {4, 7}, true);
+    EXPECT_EQ(second.inode_number, shared_number);
+    table.ForgetLookups(second.id, 1);
     table.ForgetLookups(other.id, 1);
     table.ForgetLookups(first.id, 1);
     EXPECT_EQ(AddFile(table, {2, 7}, true).inode_number, shared_number);
