@@ -102,3 +102,31 @@ def test_mounts_and_a_publish_continue_across_the_purge(running_cluster, source)
     for mount in (live_mount, tag_mount):
         assert os.getxattr(mount.path / "app/data/file1", NAME) == TOKENS[1]
     assert_no_copies(list_servers(cluster), TOKENS[0])
+
+
+@pytest.mark.parametrize("command", ["publish", "rm"])
+def test_change_in_the_purged_catalog_commits_across_the_purge(running_cluster, source, command):
+    cluster = running_cluster
+    cluster.publish(source, "app")
+    new_source = write_tree(cluster.directory / "new", {"file": "new"})
+    arguments, expected_names = {
+        "publish": ([new_source, "--path=app/data/file3"], ["file1", "file2", "file3"]),
+        "rm": (["app/data/file2"], ["file1"]),
+    }[command]
+    with FaultRelay(cluster.origin.port) as relay:
+        def purge_before_commit(forward):
+            purge(cluster, "app/data/file0", "--timeout=2m")
+            return forward()
+
+        relay.intercept_once(COMMIT_REQUEST_TYPE, purge_before_commit)
+        run_zenith(command, relay.url, *arguments, "--key", cluster.publisher_key)
+    assert_no_copies(list_servers(cluster), TOKENS[0])
+
+    # The origin edits the original catalog, not its redacted copy, once it is published again.
+    cluster.publish(source, "again")
+    cluster.run_publisher_command("rm", "again/data/file2")
+    mount = cluster.start_mount()
+    mount.wait_for_revision(cluster.origin.get_revision())
+    assert sorted(path.name for path in (mount.path / "app/data").glob("file*")) == expected_names
+    assert os.getxattr(mount.path / "app/data/file1", NAME) == TOKENS[1]
+    assert os.getxattr(mount.path / "again/data/file0", NAME) == TOKENS[0]

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/listing_builder.h"
+#include "catalog/purge_list.h"
 #include "catalog/tree_operations.h"
 #include "catalog/walk_budget.h"
 #include "origin/tag_operation.h"
@@ -23,7 +24,7 @@ class RevisionBuilder {
         head_(head),
         request_(request),
         draft_{head.manifest, head.key_list, {}, {}},
-        reader_(std::bind_front(&RevisionBuilder::LoadObject, this), cache, nullptr, &walk_budget_),
+        reader_(MakeReader(cache)),
         writer_(std::bind_front(&RevisionBuilder::KeepObject, this)),
         index_(RevisionIndex::CreateEmpty(reader_)) {}
 
@@ -49,6 +50,26 @@ class RevisionBuilder {
   }
 
  private:
+  // A base tree from before a purge may have catalogs of which only redacted copies exist. These
+  // must stay out of `shared_cache`, because a later commit may publish the originals again.
+  TreeReader MakeReader(const std::shared_ptr<CatalogCache>& shared_cache) {
+    const ObjectLoader loader = std::bind_front(&RevisionBuilder::LoadObject, this);
+    if (request_.base_root == head_.manifest.root ||
+        request_.change_set.base_revision >= head_.manifest.purge_revision) {
+      return TreeReader(loader, shared_cache, nullptr, &walk_budget_);
+    }
+    const auto load_redacted = [this, reader = TreeReader(loader, shared_cache)](
+                                   const ObjectRef& catalog,
+                                   const Status& error) -> StatusOr<ListingPtr> {
+      if (!absl::IsNotFound(error)) return error;
+      const ListingPtr listing =
+          LoadRedactedCatalog(reader, head_.manifest, catalog).value_or(nullptr);
+      return listing != nullptr ? listing : StatusOr<ListingPtr>(error);
+    };
+    return TreeReader(loader, std::make_shared<CatalogCache>(TreeReader::kDefaultCacheBytes),
+                      nullptr, &walk_budget_, load_redacted);
+  }
+
   StatusOr<std::string> LoadObject(const ObjectRef& object) {
     const auto found = draft_.new_objects.find(object);
     if (found != draft_.new_objects.end()) return found->second;
