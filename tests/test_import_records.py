@@ -94,6 +94,16 @@ def test_change_of_another_command_is_refused_or_undone(
     assert cluster.origin.get_revision() == revision
 
 
+def test_later_import_keeps_the_mtime_of_its_parent(cluster, old, tree):  # noqa: F811
+    mtimes = []
+    for name in ("first", "second"):
+        old.publish(write_tree(tree, {name: ""}))
+        run_import(cluster, old, "--path=sites/old")
+        mtimes.append(get_current_tree(cluster, "sites").stat().st_mtime_ns)
+    assert mtimes[0] == mtimes[1]
+    assert_is_imported(cluster, tree, "sites/old")
+
+
 def test_directory_that_gains_a_name_keeps_the_mtime_of_its_source(
         cluster, old, tree):  # noqa: F811
     """CernVM-FS does not update the mtime of its root."""

@@ -25,8 +25,12 @@ class OperationApplier {
     ZENITH_ASSIGN_OR_RETURN(base_root_, reader_.LoadRoot(context_.base_root));
     ZENITH_RETURN_IF_ERROR(CheckForConflicts(operations, head_root));
     root_ = *head_root;
-    for (const Operation& operation : operations) {
-      if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(BatchOrEditTree(operation));
+    for (size_t i = 0; i < operations.size(); ++i) {
+      if (StartsWithReplacement(operations.subspan(i))) {
+        ZENITH_RETURN_IF_ERROR(ReplaceEntry(operations[++i]));
+      } else if (operations[i].EditsTree()) {
+        ZENITH_RETURN_IF_ERROR(BatchOrEditTree(operations[i]));
+      }
     }
     ZENITH_RETURN_IF_ERROR(FlushBatch());
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr reserved, reader_.LookUp(root_, kReservedRootName));
@@ -85,6 +89,22 @@ class OperationApplier {
       ZENITH_ASSIGN_OR_RETURN(Entry replacement, MakeReplacement(operation, *entry));
       batch_.AddEdit(operation.path, std::move(replacement));
     }
+    return OkStatus();
+  }
+
+  // Whether `operations` start with the removal of a path below the root and a put of that path.
+  static bool StartsWithReplacement(std::span<const Operation> operations) {
+    return operations.size() >= 2 && operations[0].type == Type::kRemove &&
+           operations[1].type == Type::kPut && operations[0].path == operations[1].path &&
+           !operations[0].path.empty();
+  }
+
+  // Applies a removal and `put` as one edit, so the parent keeps its mtime, as it does its names.
+  Status ReplaceEntry(const Operation& put) {
+    ZENITH_RETURN_IF_ERROR(FlushBatch());
+    ZENITH_RETURN_IF_ERROR(editor_.CheckPathExists(root_, put.path));
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, LoadContent(put));
+    ZENITH_ASSIGN_OR_RETURN(root_, editor_.Put(root_, put.path, *entry));
     return OkStatus();
   }
 
