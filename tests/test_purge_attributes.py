@@ -46,6 +46,22 @@ def test_job_reads_the_other_files_of_a_catalog_after_two_purges(running_cluster
     assert check_directory(cluster, cluster.replicas[0])["damaged"] == 0
 
 
+def test_job_on_an_expired_revision_reads_other_packs_of_the_catalog(running_cluster, source):
+    cluster = running_cluster
+    cluster.publish(source, "app")
+    other_source = write_tree(cluster.directory / "other", {"library": "intact"})
+    revision = cluster.publish(other_source, "app/data/file0-other")["revision"]
+    mount = cluster.start_mount("--no-prefetch")
+    with start_job(mount, revision) as read_file:
+        cluster.run_publisher_command("rm", "app/data/file0")
+        cluster.run_publisher_command("gc", "--keep=0")
+        purge(cluster, "--content", source / "data/file0", "--timeout=2m")
+        assert_no_copies(list_servers(cluster), TOKENS[0])
+        assert read_file("app/data/file0-other/library") == b"intact"
+    collect_garbage(cluster)
+    assert check_directory(cluster, cluster.replicas[0])["damaged"] == 0
+
+
 @pytest.mark.parametrize("is_collected", [False, True])
 def test_attributes_of_an_expired_file_are_purged(running_cluster, source, is_collected):
     cluster = running_cluster

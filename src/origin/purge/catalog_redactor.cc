@@ -27,8 +27,10 @@ ListingPtr RedactListing(const ListingPtr& listing, const std::set<Hash>& conten
   return has_changed ? Listing::FromEntries(std::move(entries)) : listing;
 }
 
-// Returns null unless `hash` is a stored catalog of a version that can hold attributes.
-StatusOr<ListingPtr> LoadCandidate(ObjectStore& objects, const Hash& hash) {
+// Returns null unless `object.hash` is a stored catalog of a version that can hold attributes, and
+// then sets `object.size`.
+StatusOr<ListingPtr> LoadCandidate(ObjectStore& objects, ObjectRef& object) {
+  const Hash& hash = object.hash;
   StatusOr<std::string> bytes = objects.ReadRange(hash, 0, kCatalogMagic.size() + 1);
   if (bytes.ok()) {
     if (!bytes->starts_with(kCatalogMagic) || GetCatalogVersion(*bytes) < 2) return nullptr;
@@ -36,6 +38,7 @@ StatusOr<ListingPtr> LoadCandidate(ObjectStore& objects, const Hash& hash) {
   }
   if (IsAbsentOrCorrupt(bytes.status())) return nullptr;
   ZENITH_RETURN_IF_ERROR(bytes.status());
+  object.size = bytes->size();
   return ComputeHash(*bytes) == hash ? DecodeCatalog(*bytes).value_or(nullptr) : nullptr;
 }
 
@@ -49,12 +52,14 @@ Status CatalogRedactor::RedactCatalogs(std::vector<Hash> hashes,
   Mutex mutex;
   const auto redact_catalog = [&](size_t index) -> Status {
     if (stop_token.stop_requested()) return UnavailableError("the origin is stopping");
-    ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, LoadCandidate(objects_, hashes[index]));
+    ObjectRef original{.hash = hashes[index]};
+    ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, LoadCandidate(objects_, original));
     const ListingPtr redacted = listing ? RedactListing(listing, content_hashes_) : nullptr;
     if (redacted == listing) return OkStatus();
     const MutexLock lock(mutex);
     ZENITH_ASSIGN_OR_RETURN(redacted_catalogs_[hashes[index]],
                             WriteObject(writer_, EncodeCatalog(*redacted)));
+    original_catalogs_.insert(original);
     return OkStatus();
   };
   return RunInParallel(hashes.size(), GetCoreCount(), redact_catalog);

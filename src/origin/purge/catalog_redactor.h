@@ -26,6 +26,7 @@ class CatalogRedactor {
 
   // By the hash of the original.
   const std::map<Hash, ObjectRef>& redacted_catalogs() const { return redacted_catalogs_; }
+  const std::set<ObjectRef>& original_catalogs() const { return original_catalogs_; }
 
  private:
   ObjectStore& objects_;
@@ -33,6 +34,7 @@ class CatalogRedactor {
   const std::set<Hash>& content_hashes_;
   absl::flat_hash_set<HashPrefix> examined_objects_;
   std::map<Hash, ObjectRef> redacted_catalogs_;
+  std::set<ObjectRef> original_catalogs_;
 };
 
 }  // namespace zenith

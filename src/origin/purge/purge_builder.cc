@@ -89,6 +89,9 @@ StatusOr<PurgeDraft> PurgeBuilder::Finish(const Manifest& head) {
   std::vector<Hash> replaced_hashes;
   for (const ObjectRef& object : trees_->replaced_objects()) replaced_hashes.push_back(object.hash);
   ZENITH_RETURN_IF_ERROR(redactor_.RedactCatalogs(std::move(replaced_hashes), {}));
+  // Jobs on expired revisions load catalogs that no retained revision has.
+  ZENITH_RETURN_IF_ERROR(
+      index.RetainReplacedObjects(loader_, writer_, head.revision, redactor_.original_catalogs()));
   ZENITH_RETURN_IF_ERROR(
       index.SubstituteReplacedObjects(loader_, writer_, redactor_.redacted_catalogs()));
   PurgedPacks purged_objects = packs_.ListPurgedPacks();
