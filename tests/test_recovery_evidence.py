@@ -220,7 +220,8 @@ def test_status_names_the_replicas_that_keep_the_origin_from_confirming(cluster)
     wait_until(lambda: all(replica.url in get_status(origin).get("warning", "")
                            for replica in replicas[:2]), "the warning")
     assert run_zenith("status", origin.url).stdout.startswith("WARNING")
-    assert "no publish is confirmed" in run_zenith("status", origin.url, replicas[2].url).stdout
+    table = run_zenith("status", origin.url, replicas[2].url).stdout
+    assert "no publish is confirmed" in table and replicas[0].url not in table
     replicas[0].start()
     wait_until(lambda: "warning" not in get_status(origin), "the end of the warning")
     origin.stop()

@@ -61,8 +61,13 @@ void PrintServerList(const std::vector<nlohmann::json>& statuses, bool as_json) 
   fmt::print("{:>10} {:>6}  {}\n", "REVISION", "LAG", "URL");
   for (const nlohmann::json& status : statuses) {
     std::string problem;
-    for (const char* key : {"error", "problem", "warning"}) {
+    for (const char* key : {"error", "problem"}) {
       if (problem.empty()) problem = FormatStatusValue(status.value(key, nlohmann::json("")));
+    }
+    if (problem.empty()) {
+      // The details of a warning name other servers, and scripts find a server's row by its URL.
+      const std::string warning = FormatStatusValue(status.value("warning", nlohmann::json("")));
+      problem = warning.substr(0, warning.find("; "));
     }
     std::string name = FormatStatusValue(status["url"]);
     if (has_several_repositories)
