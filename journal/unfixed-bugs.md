@@ -7,7 +7,11 @@ The [README](../README.md#limits-and-open-bugs) and the [known issues](../docs/k
 
 All 102 scripts of lost data, leaks and wrong answers passed at fa646f56. Three models tested 231cc515, and found 36 further bugs. Six more tried to break the fixes, and found
 33, many of them regressions. Two fixes needed three attempts: the records of mounts in a shared cache, and the ages in `expire` after a publish of the parent.
-The last tester still found five bugs, and nobody has tested the fixes for those.
+The last tester still found five bugs. Three of those are fixed, and no other model has tested these fixes.
+
+Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures are those that [the last sweep](fault-sweep.md) explains.
+`01_empty_symlink_target` lacked a Python module. `09_lag_after_recovery` failed because the origin's row of `zenith status` had begun to name the replicas, which is fixed.
+`many_package_job` once mounted the previous revision just after a publish, at a load of 110, and then passed. Its proxy had probably not received the manifest yet.
 
 ## Losses and wrong answers
 
@@ -16,6 +20,7 @@ The last tester still found five bugs, and nobody has tested the fixes for those
 | Unsigned confirmations, a redirected new replica, reused revision numbers, a decayed pack, forged statuses and heartbeats, no review after a takeover, new releases in `usage --unused` | [Designs only](remaining-trust-in-servers.md). Nothing was built, so none has had a real attempt. |
 | A proxy without `--trust` follows anybody's purge; an unsigned `gc` report | Not attempted. A forged purge revision now also persists in the cache's `purge-revisions`. |
 | A symlink beyond the top million entries | Four designs, none built. It needs an index of the links. |
+| A running mount shows a purged and republished file without its attributes | New with the purge of attributes. It needs an invalidation at the switch, which was not attempted. |
 | A stale link count | It needs a new format. |
 | HTCondor's `PostCmd`, a later `STARTD.STARTER`, and three kinds of transferred files | Attempts failed; their bug files have them. |
 | A purged file that CernVM-FS moves; very short pieces in expired packs | Fixed in part. |
