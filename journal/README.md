@@ -17,7 +17,7 @@ An entry describes the code and the figures of its time, and names at its top an
 | Traces | [Learning and pushing](trace-learning.md), [which traces are kept](trace-selection.md), [mapping to a rebuilt release](trace-inheritance.md), [index pages and package trees](index-pages.md), [per directory](directory-traces.md), [a million files](sampled-traces.md), [live traces](live-traces.md), [exact sampling](exact-sampling.md), [what a replayed job reports](reported-files.md), [real programs](real-programs.md) |
 | The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [inode numbers](inode-numbers.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
 | Deployment | [Job pinning](job-pinning.md), [the shared cache](shared-cache.md), [Kubernetes](csi-plugin.md), [proxy discovery](proxy-discovery.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md), [pilots](pilot-jobs.md), [exports](exports.md), [64-bit Arm](arm-packages.md) |
-| Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md), [40 machines](separate-machines.md), [saturated links](saturated-links.md), [where a storm's time goes](where-the-time-goes.md) |
+| Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md), [40 machines](separate-machines.md), [saturated links](saturated-links.md), [where a storm's time goes](where-the-time-goes.md), [the storm after a publish](storm-after-publish.md) |
 | Targets | [Which speed targets are met and missed](targets.md), [the figures of 0.3.0 and 0.4.0](earlier-performance.md), [what the fixes since 0.5.0 cost](cost-of-fixes.md) |
 | Structure | [One mechanism per job](one-mechanism.md) |
 | Checks | [History checker](history-checker.md), [which checks run where](ci-time.md), [repeatable checks](ci-determinism.md), [the unit tests' clock and seeds](test-clock.md), [the sweep of the fault scripts](fault-sweep.md), [tests that were loosened](loosened-tests.md), [what the fixes after 0.5.0 left open](unfixed-bugs.md) |
