@@ -86,6 +86,33 @@ def test_catalog_that_is_published_again_is_cached_and_can_be_purged_again(runni
     assert_no_copies(list_servers(cluster), TOKENS[0])
 
 
+def test_mount_shows_the_attributes_of_a_catalog_that_it_has_read_redacted(running_cluster, source):
+    cluster = running_cluster
+    # Relocated content would give the second publish another catalog.
+    for index in (1, 2):
+        (source / f"data/file{index}").write_text("")
+    revision = cluster.publish(source, "app")["revision"]
+    with FaultRelay(cluster.origin.port) as relay:
+        missing_paths = []
+
+        def record_reply(path, status_code, body):
+            if status_code == 404 and "/objects/" in path:
+                missing_paths.append(path)
+            return status_code, body
+
+        relay.rewrite = record_reply
+        mount = cluster.start_mount("--no-prefetch", sources=[relay], proxies=[])
+        with start_job(mount, revision) as read_file:
+            purge(cluster, "app/data/file0", "--timeout=2m")
+            mount.wait_for_revision(cluster.origin.get_revision())
+            assert read_file("app/data/file2") == b""
+            request_count = len(missing_paths)
+            assert read_file("app/data/file1") == b""
+            assert len(missing_paths) == request_count > 0
+        mount.wait_for_revision(cluster.publish(source, "app")["revision"])
+        assert os.getxattr(mount.path / "app/data/file0", NAME) == TOKENS[0]
+
+
 def test_transaction_from_before_the_purge_is_rebased(cluster, release, source):
     cluster.mounts[0].wait_for_revision(cluster.publish(source, "other")["revision"])
     secret_source = write_tree(cluster.directory / "secret", {"licence": SECRET})

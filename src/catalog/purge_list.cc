@@ -13,6 +13,7 @@
 namespace zenith {
 namespace {
 
+constexpr uint64_t kDecodedSizeFactor = 5;  // See CatalogCache.
 // Each purge of a pack that an earlier purge has written adds one step.
 constexpr int kMaxRelocationStepCount = 1024;
 constexpr char kInventoryDirectory[] = "inventory";
@@ -79,6 +80,11 @@ StatusOr<Entry> MakePackEntry(const ObjectWriter& writer, std::span<const Reloca
   return MakeLinkDirectory(writer, targets);
 }
 
+// No object has the size 0, so the key is that of no other value in a CatalogCache.
+ObjectRef ComputeRedactionKey(const Manifest& manifest, const ObjectRef& catalog) {
+  return {.hash = ComputeHash(manifest.purge_list.hash.ToHex() + catalog.hash.ToHex()), .size = 0};
+}
+
 }  // namespace
 
 StatusOr<std::vector<Hash>> ListPurgedPacks(const TreeReader& reader, const Manifest& manifest) {
@@ -126,7 +132,17 @@ StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifes
   if (!is_purged) return nullptr;
   ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
   ZENITH_ASSIGN_OR_RETURN(const ObjectRef redacted, index.GetReplacedObject(catalog.hash));
-  return reader.LoadCatalog(redacted);
+  ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader.LoadCatalog(redacted));
+  reader.cache()->Insert(ComputeRedactionKey(manifest, catalog), listing,
+                         redacted.size * kDecodedSizeFactor);
+  return listing;
+}
+
+ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
+                               const ObjectRef& catalog) {
+  if (manifest.purge_list.size == 0) return nullptr;
+  const auto cached = cache.Find(ComputeRedactionKey(manifest, catalog));
+  return cached ? std::get<ListingPtr>(*cached) : nullptr;
 }
 
 StatusOr<std::string> GetInventoryId(const TreeReader& reader, const Manifest& manifest) {

@@ -36,6 +36,10 @@ StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manife
 // of `catalog` without them, or null if it is not withdrawn.
 StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
                                          const ObjectRef& catalog);
+// Returns the last result of LoadRedactedCatalog for `catalog` and the purge list of `manifest`, or
+// null. A publish of the same catalog changes that list, and so ends the replacement.
+ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
+                               const ObjectRef& catalog);
 
 // The objects that the latest purge has searched or written. It could not search any other, such as
 // a pack that it had collected, so each server deletes those once, unless its manifest reaches

@@ -50,13 +50,11 @@ void AppendOverlapping(std::span<const Extent> extents, uint64_t position, uint6
 StatusOr<ListingPtr> TreeReader::LoadCatalog(const ObjectRef& catalog) const {
   if (auto cached = FindDecoded<ListingPtr>(*cache_, catalog)) return cached;
   const StatusOr<std::string> bytes = LoadVerifiedObject(loader_, catalog);
-  if (!bytes.ok() && !catalog_fallback_) return bytes.status();
-  StatusOr<ListingPtr> listing =
-      bytes.ok() ? DecodeCatalog(*bytes) : catalog_fallback_(catalog, bytes.status());
-  if (!listing.ok()) {
-    return bytes.ok() ? AddContext(listing.status(), GetObjectPath(catalog.hash))
-                      : listing.status();
-  }
+  // The fallback's listing is not that of `catalog`, so other readers of the cache must not get it.
+  if (!bytes.ok())
+    return catalog_fallback_ ? catalog_fallback_(catalog, bytes.status()) : bytes.status();
+  StatusOr<ListingPtr> listing = DecodeCatalog(*bytes);
+  if (!listing.ok()) return AddContext(listing.status(), GetObjectPath(catalog.hash));
   cache_->Insert(catalog, *listing, EstimateMemoryBytes(**listing));
   return listing;
 }

@@ -53,6 +53,8 @@ StatusOr<std::string> DraftStore::LoadObject(const ObjectRef& object) {
     return bytes;
   }
   lock.unlock();
+  if (FindRedactedCatalog(*reader_.cache(), origin_.base_manifest(), object) != nullptr)
+    return NotFoundError("a purge has withdrawn catalog {}", object.hash);
   return origin_.GetObject(object);
 }
 

@@ -37,27 +37,29 @@ CatalogStore::CatalogStore(BlockStore& blocks, std::shared_ptr<CatalogCache> cac
             }
             return WaitForObject(object);
           },
-          cache_),
+          cache_, nullptr, nullptr, std::bind_front(&CatalogStore::FindRelocatedCatalog, this)),
       memory_reader_(
           [this](const ObjectRef& object) -> StatusOr<std::string> {
             const auto bytes = blocks_.FindInMemory(MakeWholeObjectBlock(object));
             if (!bytes) return UnavailableError("catalog {} is not in memory", object.hash);
             return CopyBytes(*bytes);
           },
-          cache_),
+          cache_, nullptr, nullptr, std::bind_front(&CatalogStore::FindRelocatedCatalog, this)),
       prefetching_reader_(
           [this](const ObjectRef& object) -> StatusOr<std::string> {
             if (const auto bytes = blocks_.FindInMemory(MakeWholeObjectBlock(object)))
               return CopyBytes(*bytes);
+            ZENITH_RETURN_IF_ERROR(CheckNotRelocated(object));
             StartLoad(object, FetchPriority::kSpeculative);
             return MakePendingError();
           },
-          cache_) {}
+          cache_, nullptr, nullptr, std::bind_front(&CatalogStore::FindRelocatedCatalog, this)) {}
 
 StatusOr<SharedBytes> CatalogStore::LoadObject(const ObjectRef& object, LoadContext& loads) {
   const BlockRef block = MakeWholeObjectBlock(object);
   if (auto outcome = loads.FindOutcome(block)) return *std::move(outcome);
   if (auto bytes = blocks_.FindInMemory(block)) return *std::move(bytes);
+  ZENITH_RETURN_IF_ERROR(CheckNotRelocated(object));
   blocks_.Load({block}, loads);
   return MakePendingError();
 }
@@ -89,9 +91,22 @@ bool CatalogStore::MayBePurged(const Hash& pack) const {
   return relocator_ != nullptr && relocator_->MayBePurged(prefetching_reader_, pack);
 }
 
+StatusOr<ListingPtr> CatalogStore::FindRelocatedCatalog(const ObjectRef& catalog,
+                                                        const Status& error) const {
+  ListingPtr listing = relocator_ ? relocator_->FindRelocatedCatalog(*cache_, catalog) : nullptr;
+  return listing != nullptr ? StatusOr<ListingPtr>(std::move(listing)) : error;
+}
+
+Status CatalogStore::CheckNotRelocated(const ObjectRef& object) const {
+  if (relocator_ == nullptr || !relocator_->FindRelocatedCatalog(*cache_, object))
+    return OkStatus();
+  return NotFoundError("a purge has withdrawn catalog {}", object.hash);
+}
+
 StatusOr<ListingPtr> CatalogStore::RelocateCatalog(const ObjectRef& catalog, const Status& error,
                                                    LoadContext& loads) {
   if (relocator_ == nullptr || IsPending(error)) return error;
+  if (auto listing = FindRelocatedCatalog(catalog, error); listing.ok()) return listing;
   const TreeReader reader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
       cache_);
@@ -121,7 +136,8 @@ TreeReader CatalogStore::MakeCacheReader(LoadContext& loads) {
       return UnavailableError("catalog {} is not cached", object.hash);
     return CopyBytes(LoadObject(object, loads));
   };
-  return TreeReader(load, cache_);
+  return TreeReader(load, cache_, nullptr, nullptr,
+                    std::bind_front(&CatalogStore::FindRelocatedCatalog, this));
 }
 
 void CatalogStore::RunOperation(FetchPriority priority,

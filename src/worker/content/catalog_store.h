@@ -55,6 +55,10 @@ class CatalogStore {
   const TreeReader& prefetching_reader() const { return prefetching_reader_; }
 
  private:
+  // Returns the redacted copy of `catalog` if it is in memory, and otherwise `error`.
+  StatusOr<ListingPtr> FindRelocatedCatalog(const ObjectRef& catalog, const Status& error) const;
+  // Returns kNotFound if such a copy exists, so that no lookup requests the original again.
+  Status CheckNotRelocated(const ObjectRef& object) const;
   StatusOr<ListingPtr> RelocateCatalog(const ObjectRef& catalog, const Status& error,
                                        LoadContext& loads);
 

@@ -45,6 +45,12 @@ StatusOr<ListingPtr> ExtentRelocator::RelocateCatalog(const TreeReader& reader,
   return IsPending(listing.status()) || listing.value_or(nullptr) != nullptr ? listing : error;
 }
 
+ListingPtr ExtentRelocator::FindRelocatedCatalog(CatalogCache& cache,
+                                                 const ObjectRef& catalog) const {
+  const std::shared_ptr<const VerifiedManifest> verified = source_.get_manifest();
+  return verified != nullptr ? FindRedactedCatalog(cache, verified->manifest, catalog) : nullptr;
+}
+
 Status ExtentRelocator::RelocateExtents(const TreeReader& reader,
                                         const TreeReader& prefetching_reader,
                                         std::span<FileExtent> extents, LoadContext& loads) {

@@ -43,6 +43,9 @@ class ExtentRelocator {
   StatusOr<ListingPtr> RelocateCatalog(const TreeReader& reader, const ObjectRef& catalog,
                                        const Status& error, LoadContext& loads);
 
+  // Returns the copy that RelocateCatalog has found under the adopted purge list, or null.
+  ListingPtr FindRelocatedCatalog(CatalogCache& cache, const ObjectRef& catalog) const;
+
   // False only if `reader` shows that the adopted purge list lacks `pack`.
   bool MayBePurged(const TreeReader& reader, const Hash& pack) const;
 
