@@ -1,5 +1,7 @@
 """Unchanged jobs of an ordinary user under HTCondor, on a worker that has the package."""
 
+import subprocess
+
 import pytest
 
 from harness import wait_until
@@ -300,7 +302,32 @@ def test_job_s_libraries_and_locale_do_not_reach_the_wrapper(node):
     """)
     words = node.run("cat job.out").split()
     assert set(environment.split()) <= set(words) and node.run("cat job.err") == ""
-    assert not any(word.startswith(("ZENITH_JOB_", "LD_PRELOAD")) for word in words)
+    assert not any(word.startswith(("_ZENITH_", "LD_PRELOAD")) for word in words)
+
+
+def test_job_starts_with_its_exact_environment(node):
+    node.run("mkdir libraries; echo invalid >libraries/libc.so.6")
+    source = "int puts(); int main(int c, char** v, char** e) { while (*e) puts(*e++); }"
+    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", node.shared_directory / "job"],
+                   input=source, text=True, check=True)
+    variables = ["LD_LIBRARY_PATH=/mnt/shared/libraries", "IFS=x", "SHELLOPTS=noexec", "LC_ALL=",
+                 "_ZENITH_SAVED_0=a=b", "ZENITH_OWN=1"]
+    (node.shared_directory / "job.submit").write_text(
+        f'environment="{" ".join(variables)}"\nqueue\n')
+    start_htcondor(node, "USER_JOB_WRAPPER =\n")
+    node.run("$AS_USER condor_submit executable=job output=job.out log=job.log job.submit\n"
+             "condor_wait job.log")
+    words = node.run("cat job.out").split()
+    assert set(variables) <= set(words)
+    assert not any(word.startswith(("SHLVL=", "_=")) for word in words)
+
+
+def test_job_is_pinned_without_the_program_that_saves_its_environment(node):
+    node.run("mount --bind /dev/null /usr/libexec/zenith/htcondor-job-environment")
+    node.write_script("job", "ls /mnt/sw/.zenith")
+    start_htcondor(node)
+    node.run("$AS_USER condor_submit executable=job output=job.out log=job.log /dev/null -queue 1")
+    assert node.run("condor_wait job.log >/dev/null; cat job.out") == "wrapped revision"
 
 
 def test_worker_with_a_dead_mount_leaves_the_pool_and_its_job_stays_in_the_queue(node):

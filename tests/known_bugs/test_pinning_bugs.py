@@ -1,7 +1,6 @@
 """The open bugs of job pinning. Each test states the correct behaviour."""
 
 import os
-import subprocess
 
 import pytest
 
@@ -68,18 +67,6 @@ def test_post_command_of_a_parallel_job_reads_the_revision_of_node_0(node):  # n
     settings = PARALLEL_CONFIGURATION + "SUBMIT_REQUIREMENT_NAMES =\n"
     run_parallel_job(node, '+PostCmd="/mnt/shared/post"\nmachine_count=2\nqueue', settings)
     assert node.run("cat post.out") in ("one one", "two two")
-
-
-@pytest.mark.parametrize("variable", ["LD_LIBRARY_PATH=/mnt/shared/libraries", "IFS=x"])
-def test_htcondor_job_starts_with_its_exact_environment(node, variable):  # noqa: F811
-    node.run("mkdir libraries; echo invalid >libraries/libc.so.6")
-    source = "int puts(); int main(int c, char** v, char** e) { while (*e) puts(*e++); }"
-    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", node.shared_directory / "job"],
-                   input=source, text=True, check=True)
-    start_htcondor(node, "USER_JOB_WRAPPER =\n")
-    node.run(f"$AS_USER condor_submit executable=job output=job.out log=job.log "
-             f"environment={variable} /dev/null -queue 1; condor_wait job.log")
-    assert variable in node.run("cat job.out").split()
 
 
 def test_htcondor_job_with_an_own_directory_gets_no_file_of_another_revision(node):  # noqa: F811
