@@ -8,6 +8,7 @@ import urllib.error
 import pytest
 
 from harness.site_reports import encode_site_report, post_site_report
+from test_site_reports import set_back_origin_clock
 
 HOSTILE_NAMES = ["<script>document.body.remove()</script>", "\"'><img src=x onerror=alert(1)>",
                  "</bdi></table><!--", "&lt;\\\"{0} Zürich"]
@@ -56,7 +57,8 @@ def load_page(url, profile_directory):
 
 def test_browser_shows_hostile_reports_as_text(cluster, tmp_path):
     cluster.start_origin(replica_count=1)
-    cluster.publish({f"{name}/bin/tool": name for name in ("v1", "v2", "3.0<b>")}, "app")
+    with set_back_origin_clock(cluster, 60):
+        cluster.publish({f"{name}/bin/tool": name for name in ("v1", "v2", "3.0<b>")}, "app")
     for index, name in enumerate(HOSTILE_NAMES):
         status, _ = post_site_report(cluster.origin, encode_site_report(
             name, revision=int(index != 2), proxy=name, worker_count=100, pushes=[name],

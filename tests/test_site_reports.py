@@ -2,7 +2,10 @@
 
 import contextlib
 import json
+import os
+import re
 import signal
+import struct
 import subprocess
 
 import pytest
@@ -17,6 +20,8 @@ from harness.repositories import (
 )
 from harness.site_reports import post_site_report
 from harness.traces import list_reads, post_report
+from harness.trees import write_tree
+from history.nodes import build_clock_library, make_clock_environment
 from test_standby import shorten_timeout, start_standby  # noqa: F401 (fixture)
 
 RELEASE = {"bin/tool": "tool", "lib/core": "core"}
@@ -48,11 +53,29 @@ def get_usage(cluster, *options):
     return json.loads(result.stdout or "null")
 
 
+def list_unused_paths(cluster):
+    """Includes the releases that are newer than the period. Returns None if the command fails."""
+    usage = get_usage(cluster, "--unused=180d")
+    return usage and sorted(item["path"] for item in usage["releases"] + usage["new_releases"])
+
+
+@contextlib.contextmanager
+def set_back_origin_clock(cluster, day_count):
+    clock_path = cluster.directory / "clock"
+    clock_path.write_bytes(struct.pack("q", -day_count * 86_400))
+    environment = cluster.origin.environment
+    library = build_clock_library(cluster.directory)
+    cluster.origin.environment = make_clock_environment(library, clock_path)
+    wait_until_ready(cluster.origin.restart())
+    yield
+    cluster.origin.environment = environment
+    wait_until_ready(cluster.origin.restart())
+
+
 def wait_for_unused(cluster, expected_paths, action=lambda: None):
     def has_expected_paths():
         action()
-        usage = get_usage(cluster, "--unused=180d")
-        return usage and [release["path"] for release in usage["releases"]] == expected_paths
+        return list_unused_paths(cluster) == expected_paths
 
     wait_until(has_expected_paths, f"the unused releases {expected_paths}")
 
@@ -215,7 +238,37 @@ def test_usage_has_cold_reads_short_mounts_and_traces(cluster):
     assert [release["last_site"] for release in get_usage(cluster)["releases"]] == [
         "site", "site", "other", None, None]
     output = run_zenith("usage", mount.path, "--unused=180d").stdout
-    assert "/app/v5" in output and "/app/v1" not in output and "0 of 2 sites cover" in output
+    assert "newer than the period: 2" in output and "0 of 2 sites cover" in output
+
+
+def test_usage_lists_no_release_as_unused_that_is_newer_than_the_period(cluster, tmp_path):
+    def publish_release(version, mtime=None):
+        source = write_tree(tmp_path / version, RELEASE)
+        if mtime is not None:
+            os.utime(source, (mtime, mtime))
+        cluster.publish(source, f"app/{version}")
+
+    def get_ages():
+        usage = wait_until(lambda: get_usage(cluster, "--unused=180d"), "the usage")
+        page = cluster.origin.fetch("sites?days=180").decode()
+        listed = {release["path"]: release["may_be_new"] for release in usage["releases"]}
+        assert re.findall(r"/app/v\d", page) == list(listed)
+        assert ("dated only by their mtime" in page) == any(listed.values())
+        return listed, [release["path"] for release in usage["new_releases"]]
+
+    cluster.start_origin()
+    with set_back_origin_clock(cluster, 200):
+        publish_release("v1")
+        cluster.run_publisher_command("tag", "old")
+    publish_release("v2", mtime=1000)
+    publish_release("v3")
+    start_site(cluster, "site")
+    assert get_ages() == ({"/app/v1": False}, ["/app/v2", "/app/v3"])
+    cluster.run_publisher_command("gc", "--keep=0")
+    publish_release("v4", mtime=1000)
+    assert get_ages() == ({"/app/v1": False, "/app/v2": True}, ["/app/v3", "/app/v4"])
+    output = run_zenith("usage", cluster.origin.url, "--trust", cluster.trust_key, "--unused=180d")
+    assert "/app/v1\n" in output.stdout and "/app/v2 (published by " in output.stdout
 
 
 def test_usage_has_the_reads_before_a_reload(cluster):
@@ -251,12 +304,11 @@ def test_usage_has_reads_that_the_page_cache_answers(cluster):
         for server in (cluster.origin, proxy):
             server.start()
         wait_for_site(cluster, "site", lambda site: site["workers"] == 1)
-        return len(get_usage(cluster, "--unused=180d")["releases"]) == 2
+        return len(list_unused_paths(cluster)) == 2
 
     wait_until(forget_uses)
     read_count = mount.get_metric('zenith_mount_requests_total{operation="read"}')
-    wait_until(lambda: read_pinned(2) or "/app/v2" not in [
-        release["path"] for release in get_usage(cluster, "--unused=180d")["releases"]])
+    wait_until(lambda: read_pinned(2) or "/app/v2" not in list_unused_paths(cluster))
     assert mount.get_metric('zenith_mount_requests_total{operation="read"}') == read_count
 
 

@@ -2,7 +2,7 @@
 #include "cli/grid_options.h"
 #include "cli/lifetime_option.h"
 #include "cli/record_output.h"
-#include "grid/release_finder.h"
+#include "grid/release_ages.h"
 #include "grid/site_summary.h"
 
 namespace zenith {
@@ -19,15 +19,22 @@ struct UsageOptions {
 struct ReleaseUse {
   FoundRelease release;
   const LastUse* last_use;
+  bool may_be_new = false;  // See ReleaseAge::kUnknown.
+};
+
+struct UsageReport {
+  std::vector<ReleaseUse> uses;
+  // With --unused: the unused releases that were published within the period.
+  std::vector<std::string> new_paths;
+  int64_t history_begin_unix_seconds = 0;  // See PeriodBoundary::after_unix_seconds.
 };
 
 nlohmann::json DescribeTime(int64_t unix_seconds) {
   return unix_seconds != 0 ? nlohmann::json(FormatUnixTime(unix_seconds)) : nlohmann::json();
 }
 
-nlohmann::json DescribeUsage(const std::vector<ReleaseUse>& uses,
-                             const std::vector<SiteSummary>& sites, const GridState& state,
-                             std::optional<int64_t> begin) {
+nlohmann::json DescribeUsage(const UsageReport& report, const std::vector<SiteSummary>& sites,
+                             const GridState& state, std::optional<int64_t> begin) {
   nlohmann::json result = {
       {"unused_since", begin ? nlohmann::json(FormatUnixTime(*begin)) : nlohmann::json()},
       {"may_lack_sites", state.may_lack_sites},
@@ -40,7 +47,7 @@ nlohmann::json DescribeUsage(const std::vector<ReleaseUse>& uses,
                                   {"unreporting_workers", site.unreporting_address_count}});
     if (begin) result["coverage"].back()["covers_period"] = site.CoversUsageSince(*begin);
   }
-  for (const auto& [release, use] : uses) {
+  for (const auto& [release, use, may_be_new] : report.uses) {
     nlohmann::json& description = result["releases"].emplace_back(nlohmann::json{
         {"bytes", release.counts.byte_count},
         {"entries", release.counts.entry_count},
@@ -48,19 +55,32 @@ nlohmann::json DescribeUsage(const std::vector<ReleaseUse>& uses,
         {"last_use", use != nullptr ? DescribeTime(use->unix_seconds) : nlohmann::json()},
         {"last_site", use != nullptr ? nlohmann::json(use->site_name) : nlohmann::json()}});
     SetBytesMember(description, "path", "/" + release.path);
+    if (begin) description["may_be_new"] = may_be_new;
   }
+  if (begin) result["new_releases"] = nlohmann::json::array();
+  for (const std::string& path : report.new_paths)
+    SetBytesMember(result["new_releases"].emplace_back(nlohmann::json::object()), "path",
+                   "/" + path);
   return result;
 }
 
-std::string FormatUsage(const std::vector<ReleaseUse>& uses, const std::vector<SiteSummary>& sites,
+std::string FormatUsage(const UsageReport& report, const std::vector<SiteSummary>& sites,
                         std::optional<int64_t> begin) {
-  constexpr std::string_view kReleaseFormat = "{:<10}  {:<10}  {:>10}  {}\n";
-  std::string text = fmt::format(kReleaseFormat, "LAST USE", "MTIME", "SIZE", "RELEASE");
-  for (const auto& [release, use] : uses) {
-    text +=
-        fmt::format(kReleaseFormat, use != nullptr ? FormatDate(use->unix_seconds) : "-",
-                    FormatDate(release.mtime_unix_seconds),
-                    FormatByteSize(release.counts.byte_count), QuoteIfNeeded("/" + release.path));
+  constexpr std::string_view kReleaseFormat = "{:<10}  {:<10}  {:>10}  {}{}\n";
+  std::string text = fmt::format(kReleaseFormat, "LAST USE", "MTIME", "SIZE", "RELEASE", "");
+  for (const auto& [release, use, may_be_new] : report.uses) {
+    text += fmt::format(
+        kReleaseFormat, use != nullptr ? FormatDate(use->unix_seconds) : "-",
+        FormatDate(release.mtime_unix_seconds), FormatByteSize(release.counts.byte_count),
+        QuoteIfNeeded("/" + release.path),
+        may_be_new
+            ? fmt::format(" (published by {})", FormatDate(report.history_begin_unix_seconds))
+            : "");
+  }
+  if (!report.new_paths.empty()) {
+    text += fmt::format(
+        "\nUnused releases that are omitted because they are newer than the period: {}\n",
+        report.new_paths.size());
   }
   constexpr std::string_view kSiteFormat = "{:<10}  {:<10}  {}{}\n";
   text += "\nThe reports cover only these sites and dates:\n" +
@@ -76,6 +96,31 @@ std::string FormatUsage(const std::vector<ReleaseUse>& uses, const std::vector<S
   const auto covers = [&](const SiteSummary& site) { return site.CoversUsageSince(*begin); };
   return text + fmt::format("{} of {} sites cover the whole time since {}.\n",
                             std::ranges::count_if(sites, covers), sites.size(), FormatDate(*begin));
+}
+
+// Removes the releases that were published since `begin_unix_seconds` from `report.uses`.
+Status OmitNewReleases(const RepositoryBrowser& browser, int64_t begin_unix_seconds,
+                       UsageReport& report) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const PeriodBoundary boundary,
+      FindPeriodBoundary(browser.reader(), browser.manifest(), begin_unix_seconds));
+  std::vector<FoundRelease> releases;
+  releases.reserve(report.uses.size());
+  for (const ReleaseUse& use : report.uses) releases.push_back(use.release);
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::vector<ReleaseAge> ages,
+      FindReleaseAges(browser.reader(), boundary, releases, ReleaseSearch().thread_count));
+  report.history_begin_unix_seconds = boundary.after_unix_seconds;
+  std::vector<ReleaseUse> uses = std::exchange(report.uses, {});
+  for (size_t index = 0; index < uses.size(); ++index) {
+    if (IsNewRelease(releases[index], ages[index], begin_unix_seconds)) {
+      report.new_paths.push_back(releases[index].path);
+    } else {
+      uses[index].may_be_new = ages[index] == ReleaseAge::kUnknown;
+      report.uses.push_back(std::move(uses[index]));
+    }
+  }
+  return OkStatus();
 }
 
 Status RunUsage(const UsageOptions& options) {
@@ -100,16 +145,17 @@ Status RunUsage(const UsageOptions& options) {
     begin =
         state.unix_seconds - std::chrono::ceil<std::chrono::seconds>(*options.unused_time).count();
   }
-  std::vector<ReleaseUse> uses;
+  UsageReport report;
   for (FoundRelease& release : releases) {
     const LastUse* use = state.usage.FindLastUse(release.path);
     if (!begin || use == nullptr || use->unix_seconds < *begin)
-      uses.push_back({std::move(release), use});
+      report.uses.push_back({std::move(release), use});
   }
+  if (begin) ZENITH_RETURN_IF_ERROR(OmitNewReleases(*browser, *begin, report));
   const std::vector<SiteSummary> sites = SummarizeSites(state);
   ZENITH_RETURN_IF_ERROR(
-      WriteOutput(options.json ? SerializeJson(DescribeUsage(uses, sites, state, begin)) + "\n"
-                               : FormatUsage(uses, sites, begin)));
+      WriteOutput(options.json ? SerializeJson(DescribeUsage(report, sites, state, begin)) + "\n"
+                               : FormatUsage(report, sites, begin)));
   return FlushOutput();
 }
 
@@ -117,9 +163,9 @@ void DefineUsage(Command& command) {
   auto options = std::make_shared<UsageOptions>();
   AddBrowseSourceOptions(command, options->browse);
   command.AddOption("PATH", options->path, "List the releases in this directory");
-  RequireUnit(
-      command.AddOption("--unused", options->unused_time,
-                        "Only the releases without a reported use in this time, such as 180d"));
+  RequireUnit(command.AddOption(
+      "--unused", options->unused_time,
+      "Only the older releases without a reported use in this time, such as 180d"));
   command.AddOption("--depth", options->depth,
                     "The releases are the directories this many levels below PATH (default: "
                     "decided by the shape of the tree)");

@@ -154,14 +154,23 @@ std::string RenderUnusedReleases(const GridPageInput& input,
       input.state.unix_seconds - static_cast<int64_t>(input.unused_day_count) * 86'400;
   std::vector<std::pair<const FoundRelease*, const LastUse*>> unused;
   uint64_t byte_count = 0;
-  for (const FoundRelease& release : *input.releases) {
+  bool has_unknown_age = false;
+  for (size_t index = 0; index < input.releases->size(); ++index) {
+    const FoundRelease& release = (*input.releases)[index];
     const LastUse* use = input.state.usage.FindLastUse(release.path);
     if (use != nullptr && use->unix_seconds >= begin) continue;
+    if (IsNewRelease(release, input.ages[index], begin)) continue;
+    has_unknown_age |= input.ages[index] == ReleaseAge::kUnknown;
     unused.emplace_back(&release, use);
     byte_count += release.counts.byte_count;
   }
   std::ranges::stable_sort(unused, std::greater(),
                            [](const auto& item) { return item.first->counts.byte_count; });
+  if (has_unknown_age) {
+    html += fmt::format(
+        "<p>Revisions before {} have expired, so some releases are dated only by their mtime.</p>",
+        FormatDate(input.history_begin_unix_seconds));
+  }
   const auto covering_count = std::ranges::count_if(
       sites, [begin](const SiteSummary& site) { return site.CoversUsageSince(begin); });
   html += fmt::format(

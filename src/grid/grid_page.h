@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "grid/release_finder.h"
+#include "grid/release_ages.h"
 #include "grid/site_summary.h"
 
 namespace zenith {
@@ -28,6 +28,8 @@ struct GridPageInput {
   const GridState& state;
   const std::deque<GridTotals>& history;  // The oldest first.
   const StatusOr<std::vector<FoundRelease>>& releases;
+  std::span<const ReleaseAge> ages;        // Of `releases`, relative to the period.
+  int64_t history_begin_unix_seconds = 0;  // See PeriodBoundary::after_unix_seconds.
   uint64_t unused_day_count = 0;
 };
 

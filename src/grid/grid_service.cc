@@ -111,18 +111,30 @@ HttpResponse GridService::AnswerQuery(const HttpRequest& request, uint64_t revis
   return response;
 }
 
-void GridService::UpdateReleases(const ObjectRef& root) {
-  if (searched_root_ == root) return;
+Status GridService::SearchReleases(const Manifest& manifest, int64_t begin_unix_seconds) {
   const TreeReader reader(load_object_);
-  const StatusOr<EntryPtr> directory = reader.LoadRoot(root);
-  releases_ = !directory.ok() ? directory.status()
-                              : FindReleases(reader, **directory,
-                                             {.max_directory_count = kMaxSearchedDirectoryCount,
-                                              .thread_count = kSearchThreadCount,
-                                              .stop_token = stop_source_.get_token()});
-  searched_root_ = root;
-  if (releases_.ok() || absl::IsResourceExhausted(releases_.status())) return;
-  LogWarning("cannot list the releases for the page of the sites: {}", releases_.status());
+  if (searched_root_ != manifest.root) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, reader.LoadRoot(manifest.root));
+    releases_ = FindReleases(reader, *directory,
+                             {.max_directory_count = kMaxSearchedDirectoryCount,
+                              .thread_count = kSearchThreadCount,
+                              .stop_token = stop_source_.get_token()});
+    searched_root_ = manifest.root;
+    boundary_.reset();
+  }
+  ZENITH_RETURN_IF_ERROR(releases_.status());
+  ZENITH_ASSIGN_OR_RETURN(const PeriodBoundary boundary,
+                          FindPeriodBoundary(reader, manifest, begin_unix_seconds));
+  if (boundary_ == boundary) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(ages_, FindReleaseAges(reader, boundary, *releases_, kSearchThreadCount));
+  boundary_ = boundary;
+  return OkStatus();
+}
+
+void GridService::UpdateReleases(const Manifest& manifest, int64_t begin_unix_seconds) {
+  const Status status = SearchReleases(manifest, begin_unix_seconds);
+  if (status.ok() || (absl::IsResourceExhausted(status) && status == releases_.status())) return;
+  LogWarning("cannot list the releases for the page of the sites: {}", status);
   releases_ = UnavailableError("The origin cannot read its catalogs");  // Names no local path.
   searched_root_.reset();
 }
@@ -132,13 +144,14 @@ HttpResponse GridService::RenderPage(const HttpRequest& request, const Manifest&
   const uint64_t day_count = days ? ParseUint64(*days).value_or(0) : kDefaultUnusedDayCount;
   if (day_count == 0 || day_count > kMaxUnusedDayCount)
     return MakeTextResponse(400, fmt::format("days must be from 1 to {}", kMaxUnusedDayCount));
-  UpdateReleases(manifest.root);
+  UpdateReleases(manifest, GetUnixSeconds() - static_cast<int64_t>(day_count) * 86'400);
   const MutexLock lock(mutex_);
   const GridState& state = table_.GetState(manifest.revision, GetUnixSeconds());
   HttpResponse response{200,
                         {},
                         HttpBody::FromString(RenderGridPage(
-                            {manifest.repository_name, state, history_, releases_, day_count}))};
+                            {manifest.repository_name, state, history_, releases_, ages_,
+                             boundary_.value_or(PeriodBoundary()).after_unix_seconds, day_count}))};
   response.headers.Add("Content-Type", "text/html; charset=utf-8");
   response.headers.Add("Content-Security-Policy", kPageSecurityPolicy);
   response.headers.Add("X-Content-Type-Options", "nosniff");

@@ -35,7 +35,8 @@ class GridService {
   HttpResponse AcceptReport(const std::string& body);
   HttpResponse AnswerQuery(const HttpRequest& request, uint64_t revision);
   HttpResponse RenderPage(const HttpRequest& request, const Manifest& manifest);
-  void UpdateReleases(const ObjectRef& root);
+  Status SearchReleases(const Manifest& manifest, int64_t begin_unix_seconds);
+  void UpdateReleases(const Manifest& manifest, int64_t begin_unix_seconds);
   void RecordTotals();
   void RunMaintenance(const std::stop_token& stop_token);
   void SaveState();
@@ -56,6 +57,8 @@ class GridService {
   // Used on `page_pool_` only.
   std::optional<ObjectRef> searched_root_;
   StatusOr<std::vector<FoundRelease>> releases_;
+  std::optional<PeriodBoundary> boundary_;  // Set if `ages_` are those of `releases_`.
+  std::vector<ReleaseAge> ages_;
 
   // One thread each, so that a flood cannot take the cores from publishes.
   ThreadPool report_pool_{"site-reports", 1, kMaxProxyCount};

@@ -9,21 +9,11 @@ from harness.fault_relay import FaultRelay
 from harness.replication import EXIT_UNCONFIRMED, start_group
 from harness.repositories import destroy_disk
 from test_exec import LIST_PROCESSES, find_caller_pid, make_exec, node  # noqa: F401
-from test_site_reports import get_usage, publish_releases, start_site, wait_for_site
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 # A fetch fails after at most four corrupt replies, and the kernel repeats a failed read once.
 CORRUPT_REPLY_COUNT = 10
-
-
-def test_usage_lists_no_release_as_unused_that_is_newer_than_the_period(cluster):
-    cluster.start_origin()
-    publish_releases(cluster, 1)
-    start_site(cluster, "site")
-    wait_for_site(cluster, "site")
-    usage = wait_until(lambda: get_usage(cluster, "--unused=180d"), "the usage", timeout=30)
-    assert usage["releases"] == []
 
 
 def test_jobs_start_after_the_origin_has_lost_a_move_that_followed_a_backward_move(cluster):

@@ -151,7 +151,8 @@ class Administrator:
             return None
         report = SiteReport(get_time(), sites[0]["revision"], origin_revision, sites[0]["workers"])
         if includes_usage:
-            releases = self._query_origin("usage", "--unused=1d").get("releases", [])
+            usage = self._query_origin("usage", "--unused=1d")
+            releases = usage.get("releases", []) + usage.get("new_releases", [])
             report.unused_releases = [release["path"] for release in releases]
         return report
 
