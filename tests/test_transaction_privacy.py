@@ -45,6 +45,20 @@ def test_rebase_keeps_a_new_execute_bit_for_readers(cluster, release, old_mode, 
     assert rebase_rewritten_file(cluster, release, *scripts)[0] == expected_mode
 
 
+@pytest.mark.parametrize("mode, command", [(0o4755, "true"), (0o2755, "chmod 2755 etc/config")])
+def test_rebase_drops_no_new_set_id_bit_silently(cluster, release, mode, command):
+    options = [*keep_work(cluster, release, "echo new >etc/config"), "--rebase", "--keep-modes"]
+    run_transaction(cluster, release, f"chmod {mode:o} etc/config", "--keep-modes")
+    cluster.mounts[0].wait_for_revision(2)
+    errors = run_transaction(cluster, release, "true", *options, expected_exit_code=1).stderr
+    assert "would drop the set-ID or sticky bit" in errors and "etc/config" in errors
+    assert cluster.origin.get_revision() == 2
+    run_transaction(cluster, release, command, *options, "--allow=rebase-overwrite")
+    assert read_published(cluster, "etc/config") == "new\n"
+    expected_mode = 0o100000 | (0o755 if command == "true" else mode)
+    assert describe_published_tree(cluster, "sw/v1")[b"./etc/config"][0] == expected_mode
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root to change owners")
 def test_rebase_keeps_the_owner_of_a_rewritten_private_file(cluster, release):
     scripts = ["chmod 640 etc/config; chown 2001:3001 etc/config", "chown 2002:3002 etc/config"]

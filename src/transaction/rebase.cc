@@ -56,8 +56,9 @@ class LogRebaser {
     }
     // The message names every violated rule.
     Status refusal;
-    for (const Status& other : {CheckLostPaths(options), CheckUnseenPaths(options),
-                                CheckLinkSources(options), CheckOwners(options)}) {
+    for (const Status& other :
+         {CheckLostPaths(options), CheckUnseenPaths(options), CheckLinkSources(options),
+          CheckOwners(options), CheckSpecialBits(options)}) {
       if (!other.ok())
         refusal = refusal.ok() ? other : FailedPreconditionError("{}; {}", refusal, other);
     }
@@ -127,6 +128,8 @@ class LogRebaser {
       const uint32_t common_bits = (old_entry ? old_entry->mode : node.mode) & entry.mode;
       const uint32_t read_bits = common_bits & (S_IRUSR | S_IRGRP | S_IROTH);
       const uint32_t permissions = common_bits | (entry.mode & (read_bits >> 1 | read_bits >> 2));
+      if ((entry.mode & ~permissions & (S_ISUID | S_ISGID | S_ISVTX)) != 0)
+        special_bit_paths_.AddPath(FormatTreePath(path));
       node.mode = S_IFREG | permissions;
       node.has_own_mode = permissions != entry.mode;
     }
@@ -259,6 +262,18 @@ class LogRebaser {
         unknown_owner_paths_.FormatPaths(), FormatAllowOption(GuardRule::kRebaseOwner));
   }
 
+  // Keeping such a bit would give privileges to content that its author has never seen.
+  Status CheckSpecialBits(const RebaseOptions& options) const {
+    if (special_bit_paths_.GetCount() == 0 ||
+        options.allowed_rules.Contains(GuardRule::kRebaseOverwrite))
+      return OkStatus();
+    return FailedPreconditionError(
+        "--rebase would drop the set-ID or sticky bit that another publish has given to {}, which "
+        "the transaction has written; the work is kept: add {}, if necessary with a command that "
+        "sets the bit again",
+        special_bit_paths_.FormatPaths(), FormatAllowOption(GuardRule::kRebaseOverwrite));
+  }
+
   Status CheckLostPaths(const RebaseOptions& options) const {
     if (lost_paths_.GetCount() == 0) return OkStatus();
     if (options.can_resume) {
@@ -301,6 +316,7 @@ class LogRebaser {
   PathSample changed_link_sources_;
   PathSample unseen_paths_;
   PathSample unknown_owner_paths_;
+  PathSample special_bit_paths_;
 };
 
 }  // namespace
