@@ -18,6 +18,7 @@ from harness.cvmfs_repository import (
 )
 from harness.processes import Process
 from harness.repositories import destroy_disk, wait_for_voters
+from harness.stored_copies import list_copies
 from harness.trees import describe_tree, write_tree
 from test_entry_metadata import list_attributes, list_links
 from test_publish_guards import list_names
@@ -124,6 +125,23 @@ def test_purged_file_stays_omitted(cluster, old, tree):
     old.publish(write_tree(tree, {"v2/bin/third": "third"}))
     run_import(cluster, old, "--allow=purged-content")
     assert_is_imported(cluster, tree)
+
+
+@pytest.mark.parametrize("options", [[], ["--checkpoint-size=1"]], ids=["whole", "checkpoints"])
+def test_purged_file_is_not_imported_under_a_new_path(cluster, old, tree, options):
+    secret = os.urandom(5000)
+    old.publish(write_tree(tree, {"v2/bin/secret": secret}))
+    run_import(cluster, old)
+    cluster.run_publisher_command("purge", "v2/bin/secret")
+    (tree / "v2/bin/secret").unlink()
+    copies = {"moved/secret": secret, "nested/.cvmfscatalog": "", "nested/secret": secret}
+    old.publish(write_tree(tree, {**copies, "moved/other": "other"}))
+    errors = run_import(cluster, old, *options).stderr
+    for directory in ("moved", "nested"):
+        assert f'"/{directory}/secret", which is purged' in errors
+        assert "secret" not in list_names(cluster, f"/{directory}")
+    assert "other" in list_names(cluster, "/moved")
+    assert list_copies(cluster.origin.directory, secret[:64]) == []
 
 
 def test_changed_nesting_types_and_collected_catalogs_give_the_same_tree(cluster, old, tree):

@@ -154,17 +154,16 @@ class ImportPass {
   StatusOr<SourceContext> MakeContext(const DraftStore& store, const SourceRevision& source) {
     ZENITH_ASSIGN_OR_RETURN(ImportBase base, ImportBase::Load(store, options_.path));
     ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
-    std::set<Hash> purged_ids;
     if (!GetGuard().Allows(GuardRule::kPurgedContent)) {
       ZENITH_ASSIGN_OR_RETURN(
-          purged_ids, ListPurgedContentIds(store.reader(), store.origin().base_manifest(), 0));
+          std::set<Hash> purged_ids,
+          ListPurgedContentIds(store.reader(), store.origin().base_manifest(), 0));
+      purge_filter_.SetContentIds(std::move(purged_ids));
     }
-    return SourceContext{cache_,
-                         store.reader(),
-                         std::move(base),
-                         std::bind_front(&ImportPass::HandleDefect, this),
-                         std::move(purged_ids),
-                         std::bind_front(&ImportPass::ReportOmission, this, "purged")};
+    return SourceContext{
+        cache_,          store.reader(),
+        std::move(base), std::bind_front(&ImportPass::HandleDefect, this),
+        purge_filter_,   std::bind_front(&ImportPass::ReportOmission, this, "purged")};
   }
 
   PublishRunOptions MakeRunOptions() const {
@@ -182,6 +181,17 @@ class ImportPass {
     ZENITH_RETURN_IF_ERROR(exit_code.status());
     exit_code_ = std::max(exit_code_, *exit_code);
     return OkStatus();
+  }
+
+  // An attempt fails at the first read of a purged file, which the next one omits.
+  StatusOr<int> PublishWithoutPurgedFiles(const PublishRunOptions& run, const PathChange& change) {
+    while (true) {
+      const size_t purged_file_count = purge_filter_.GetPurgedFileCount();
+      PublishRunOptions attempt = run;
+      StatusOr<int> exit_code = RunPublish(attempt, change);
+      if (exit_code.ok() || purge_filter_.GetPurgedFileCount() == purged_file_count)
+        return exit_code;
+    }
   }
 
   Status WriteCheckpoint(const SourceRevision& source,
@@ -210,7 +220,7 @@ class ImportPass {
       change.list_replaced_paths = [path = change.path](auto&) { return std::set{path}; };
     }
     // A checkpoint needs no confirmation, because its loss costs only downloads.
-    return RunPublish(run, change).status();
+    return PublishWithoutPurgedFiles(run, change).status();
   }
 
   Status WriteCatalogs(const SourceRevision& source, const std::vector<NestedCatalog>& catalogs) {
@@ -231,7 +241,8 @@ class ImportPass {
     if (files.empty()) return OkStatus();
     fmt::print(stderr, "checkpoint: {} files up to {}\n", files.size(),
                Quote(files.back().source_path));
-    return WriteCheckpoint(source, [&](const auto&) { return OpenFileSource(cache_, files); });
+    return WriteCheckpoint(
+        source, [&](const auto&) { return OpenFileSource(cache_, purge_filter_, files); });
   }
 
   Status ImportRevision(const ImportStep& step) {
@@ -273,8 +284,8 @@ class ImportPass {
         ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(store.origin(), tag, plan_revision_));
       return OpenRevisionSource(std::move(context), {source.root_catalog});
     };
-    return RecordExitCode(
-        RunPublish(run, PathChange{.path = options_.path, .open_source = open_source}));
+    return RecordExitCode(PublishWithoutPurgedFiles(
+        run, PathChange{.path = options_.path, .open_source = open_source}));
   }
 
   // Each commit also sets the import's tag again, whose history then records the manifest.
@@ -305,6 +316,7 @@ class ImportPass {
   const ImportOptions& options_;
   const ObjectClient& client_;
   ObjectCache cache_;
+  PurgeFilter purge_filter_;
   absl::flat_hash_set<uint64_t> omitted_path_hashes_;
   // Each commit has a later start revision, since when alone the origin detects changes of tags.
   uint64_t plan_revision_ = 0;

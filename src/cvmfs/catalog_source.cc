@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "catalog/purge_list.h"
 #include "cvmfs/file_checkpoint.h"
 #include "cvmfs/remote_content.h"
 
@@ -105,20 +104,13 @@ class CatalogSource : public Source {
 
   // Downloads only a file that the previous import lacks although its source had it.
   StatusOr<bool> IsPurged(const CatalogEntry& file, const Position& position) const {
-    if (context_.purged_content_ids.empty() || !file.entry.is_file() || !file.defect.empty() ||
-        position.base != nullptr || position.old_entry == nullptr ||
-        position.old_entry->parts != file.parts) {
-      return false;
-    }
-    const RemoteContent content(context_.cache, position.path, file.parts);
-    Hasher hasher;
-    std::string buffer;
-    for (uint64_t offset = 0; offset < file.entry.size; offset += buffer.size()) {
-      buffer.resize(std::min(file.entry.size - offset, 8 * kMiB));
-      ZENITH_RETURN_IF_ERROR(content.Read(offset, buffer));
-      hasher.Update(buffer);
-    }
-    return context_.purged_content_ids.contains(ComputePurgedContentId(hasher.Finish()));
+    if (!file.entry.is_file() || !file.defect.empty()) return false;
+    const bool is_unchanged =
+        position.old_entry != nullptr && position.old_entry->parts == file.parts;
+    if (!is_unchanged) return context_.purge_filter.IsKnownAsPurged(file.parts);
+    if (position.base != nullptr) return false;
+    return RemoteContent(context_.cache, context_.purge_filter, position.path, file.parts)
+        .IsPurged();
   }
 
   StatusOr<SourceItem> MakeItem(const CatalogEntry& child, Position position) {
@@ -162,7 +154,8 @@ class CatalogSource : public Source {
       item.entry.extent_pages = base->extent_pages;
       return OkStatus();
     }
-    const auto content = std::make_shared<RemoteContent>(context_.cache, position.path, file.parts);
+    const auto content = std::make_shared<RemoteContent>(context_.cache, context_.purge_filter,
+                                                         position.path, file.parts);
     if (last_content_ != nullptr) last_content_->SetSuccessor(content);
     item.content = last_content_ = content;
     return OkStatus();

@@ -8,6 +8,7 @@
 
 #include "cvmfs/catalog.h"
 #include "cvmfs/import_base.h"
+#include "cvmfs/purge_filter.h"
 #include "publish/source.h"
 
 namespace zenith::cvmfs {
@@ -24,8 +25,9 @@ struct SourceContext {
   ImportBase base;
   // Receives each entry with a CatalogEntry::defect, in each walk. If it succeeds, that is omitted.
   std::function<Status(const std::string& path, const std::string& defect)> handle_defect;
-  // A file that a purge has removed from the previous import is omitted, and its path reported.
-  std::set<Hash> purged_content_ids;
+  // A file that it knows, or that a purge has removed from the previous import, is omitted, and its
+  // path reported. Reading any other purged file fails.
+  PurgeFilter& purge_filter;
   std::function<void(const std::string& path)> report_purged_file;
 };
 

@@ -12,8 +12,10 @@ constexpr size_t kMaxKeptNameBytes = 128;
 
 class FileSource : public Source {
  public:
-  FileSource(ObjectCache& cache, std::vector<CheckpointFile> files)
-      : cache_(cache), files_(std::move(files)) {
+  FileSource(ObjectCache& cache, PurgeFilter& filter, std::vector<CheckpointFile> files)
+      : cache_(cache), filter_(filter), files_(std::move(files)) {
+    std::erase_if(files_,
+                  [&](const CheckpointFile& file) { return filter.IsKnownAsPurged(file.parts); });
     std::ranges::sort(files_, {}, &CheckpointFile::path);
   }
 
@@ -31,7 +33,8 @@ class FileSource : public Source {
       return SourceItem{.entry = MakeDirectoryEntry(name)};
     }
     ++next_index_;
-    const auto content = std::make_shared<RemoteContent>(cache_, file.source_path, file.parts);
+    const auto content =
+        std::make_shared<RemoteContent>(cache_, filter_, file.source_path, file.parts);
     if (last_content_ != nullptr) last_content_->SetSuccessor(content);
     last_content_ = content;
     return SourceItem{.entry = {.name = name, .mode = 0644, .size = file.size}, .content = content};
@@ -57,6 +60,7 @@ class FileSource : public Source {
   void CloseDirectory() { open_path_->empty() ? open_path_.reset() : open_path_->pop_back(); }
 
   ObjectCache& cache_;
+  PurgeFilter& filter_;
   std::vector<CheckpointFile> files_;
   bool has_begun_ = false;
   std::optional<TreePath> open_path_ = TreePath();  // Unset once the top has ended.
@@ -112,8 +116,9 @@ Status VisitNewFiles(const Catalog& catalog, const Catalog* old_catalog,
   return OkStatus();
 }
 
-std::unique_ptr<Source> OpenFileSource(ObjectCache& cache, std::vector<CheckpointFile> files) {
-  return std::make_unique<FileSource>(cache, std::move(files));
+std::unique_ptr<Source> OpenFileSource(ObjectCache& cache, PurgeFilter& filter,
+                                       std::vector<CheckpointFile> files) {
+  return std::make_unique<FileSource>(cache, filter, std::move(files));
 }
 
 }  // namespace zenith::cvmfs

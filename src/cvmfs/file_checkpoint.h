@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cvmfs/catalog.h"
+#include "cvmfs/purge_filter.h"
 #include "format/path.h"
 #include "publish/source.h"
 
@@ -38,6 +39,7 @@ Status VisitNewFiles(const Catalog& catalog, const Catalog* old_catalog,
                      const std::function<Status(CheckpointFile)>& visit);
 
 // Yields a kCheckpointDirectory with `files`. `cache` must outlive it.
-std::unique_ptr<Source> OpenFileSource(ObjectCache& cache, std::vector<CheckpointFile> files);
+std::unique_ptr<Source> OpenFileSource(ObjectCache& cache, PurgeFilter& filter,
+                                       std::vector<CheckpointFile> files);
 
 }  // namespace zenith::cvmfs

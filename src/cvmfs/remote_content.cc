@@ -34,7 +34,21 @@ void RemoteContent::RequestSuccessors() const {
   }
 }
 
+StatusOr<bool> RemoteContent::IsPurged() const {
+  const MutexLock lock(check_mutex_);
+  if (!is_purged_)
+    is_purged_ = filter_.CheckFile(parts_, std::bind_front(&RemoteContent::ReadParts, this));
+  return *is_purged_;
+}
+
 Status RemoteContent::Read(uint64_t offset, std::span<char> buffer) const {
+  if (buffer.empty()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPurged());
+  if (is_purged) return FailedPreconditionError("{} has purged content", Quote(path_));
+  return ReadParts(offset, buffer);
+}
+
+Status RemoteContent::ReadParts(uint64_t offset, std::span<char> buffer) const {
   is_requested_ = true;
   const uint64_t end_offset = offset + buffer.size();
   std::vector<std::pair<const FilePart*, ObjectCache::Download>> downloads;
