@@ -14,6 +14,7 @@ from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.cluster import Mount, Server
 from harness.exports import run_export
 from harness.fault_relay import FaultRelay
+from harness.repositories import wait_until_ready
 from test_origin_signatures import rotate_signing_key
 from test_published_replicas import change_replicas
 
@@ -176,7 +177,30 @@ def test_pilot_in_an_outage_is_refused_on_a_revision_whose_withdrawal_the_cache_
     cluster.origin.stop()
     job = run_pilot(cluster, cluster.origin.url, "--tag=stable", "--timeout=2s",
                     expected_exit_code=1)
-    assert "never goes back from 2" in job.stderr
+    assert job.stdout == "" and ("never goes back from 2" in job.stderr) == has_record
+    if not has_record:
+        wait_until_ready(cluster.origin.start())
+        assert run_pilot(cluster, cluster.origin.url, "--tag=stable").stdout == "1"
+
+
+@needs_root
+def test_pilot_starts_in_and_after_an_outage_if_only_a_mount_has_a_withdrawn_revision(cluster):
+    def run_tagged_pilot():
+        return run_pilot(cluster, cluster.origin.url, "--tag=stable", "--timeout=2s").stdout
+
+    mount = start_mount(cluster, cluster.origin.url, "--tag=stable")
+    assert run_tagged_pilot() == "1"
+    publish_release(cluster, "2")
+    mount.wait_for_revision(2)
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    assert run_tagged_pilot() == "1"
+    revision = cluster.publish({"file": ""}, "other")["revision"]
+    wait_until(lambda: (status := mount.get_status())["adopted_revision"] == revision
+               and "never goes back" in status["problem"])
+    cluster.origin.stop()
+    assert run_tagged_pilot() == "1"
+    wait_until_ready(cluster.origin.start())
+    assert run_tagged_pilot() == "1"
 
 
 @needs_root

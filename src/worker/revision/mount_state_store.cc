@@ -158,8 +158,9 @@ std::vector<MountRecord> MountStateStore::LoadOtherRecords() const {
   return records;
 }
 
-std::optional<VerifiedManifest> MountStateStore::InheritRecord(const VerifiedManifest* adopted,
-                                                               bool is_online) {
+std::optional<VerifiedManifest> MountStateStore::InheritRecord(
+    const VerifiedManifest* adopted, bool is_online,
+    const std::function<bool(const MountRecord&)>& is_withdrawn) {
   MountStart start = {.adopted = adopted, .is_online = is_online};
   start.get_min_number = [&](const KeyList& key_list) {
     return options_.floor != nullptr ? options_.floor->LoadInitialNumber(key_list) : 0;
@@ -170,6 +171,9 @@ std::optional<VerifiedManifest> MountStateStore::InheritRecord(const VerifiedMan
   }
   const std::optional<MountRecord> record = SelectInheritedRecord(LoadOtherRecords(), start);
   if (!record) return std::nullopt;
+  if (is_withdrawn && start.number >= start.get_min_number(record->adopted->key_list) &&
+      is_withdrawn(*record))
+    return *record->adopted;
   // LoadFollowed discards a record that the inherited manifest voids.
   if (!options_.tag.empty() &&
       record->shown.number > LoadFollowed(*record->adopted).value_or(FollowedRecord()).number)

@@ -37,8 +37,11 @@ class MountStateStore {
   // Returns those of the repository's other mounts in the cache.
   std::vector<MountRecord> LoadOtherRecords() const;
   // Call after LoadManifest, before the first revision is served. Returns the manifest of
-  // SelectInheritedRecord, and copies its FollowedRecord. `adopted` may be null.
-  std::optional<VerifiedManifest> InheritRecord(const VerifiedManifest* adopted, bool is_online);
+  // SelectInheritedRecord, and copies its FollowedRecord. `adopted` may be null. It copies none for
+  // which `is_withdrawn` holds, unless the mount point may have shown that revision.
+  std::optional<VerifiedManifest> InheritRecord(
+      const VerifiedManifest* adopted, bool is_online,
+      const std::function<bool(const MountRecord&)>& is_withdrawn = nullptr);
   // `current` is the adopted manifest, or null.
   Status SaveManifest(const VerifiedManifest& manifest, const VerifiedManifest* current);
   // Writes `adopted` if the cache has lost its record.

@@ -29,8 +29,14 @@ RevisionTracker::RevisionTracker(const ClientOptions& options, Fetcher& fetcher,
 Status RevisionTracker::Start() {
   const Status status = AdoptFirstRevision();
   if (!options_.start_from_record) {
-    if (auto inherited =
-            state_.InheritRecord(GetManifest().get(), GetLastContactTime().has_value()))
+    const auto is_withdrawn = [&](const MountRecord& record) {
+      if (options_.tag.empty()) return false;
+      const auto tagged =
+          LookUpTag(catalogs_.local_reader(), record.adopted->manifest, options_.tag);
+      return tagged.ok() && tagged->number < record.shown.number;
+    };
+    if (auto inherited = state_.InheritRecord(GetManifest().get(), GetLastContactTime().has_value(),
+                                              is_withdrawn))
       Adopt(*std::move(inherited)).IgnoreError();
   }
   if (GetManifest() == nullptr) return status;
