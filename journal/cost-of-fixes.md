@@ -53,3 +53,16 @@ Each cell has the median and the range of the runs, in ms unless stated. Bold me
 - The first series lacked `mksquashfs`, which 0.5.0 needs and the later commits do not. The second was run for that reason.
 
 Not measured: storms, a WAN between the publisher and the replicas, transactions, imports, removals, and commands that have nothing to change.
+
+## Later fixes in the clients and commands
+
+These costs follow from the code, and were not timed unless a figure is given.
+
+| Fix | Cost |
+|---|---|
+| [Attributes of a republished file](bugs/republished-file-lacks-attributes.md) | After any purge, one hash and one cache lookup for each catalog that a mount loads |
+| [An HTCondor job's environment](bugs/htcondor-wrapper-loads-job-libraries.md) | One more installed program; as many executions per job as before |
+| [New releases in `usage --unused`](bugs/usage-lists-new-release.md) | The list of revisions, and up to two lookups in older trees for each release |
+| [A set-ID bit in a rebase](bugs/rebase-drops-set-id-bit.md) | A refusal if another publish has added the bit to a file that the transaction wrote in place |
+| [A purged file in an import](bugs/import-republishes-purged-file.md) | After any purge, new files are hashed twice, and chunked ones of over 224 MiB are downloaded twice |
+| [Pilots and a withdrawn revision](bugs/outage-blocks-pilot-on-unused-withdrawal.md) | One lookup in cached catalogs at a start that inherits a record |

@@ -17,13 +17,13 @@ Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures
 
 | Bug | State |
 |---|---|
-| Unsigned confirmations, a redirected new replica, reused revision numbers, a decayed pack, forged statuses and heartbeats, no review after a takeover, new releases in `usage --unused` | [Designs only](remaining-trust-in-servers.md). Nothing was built, so none has had a real attempt. |
+| Unsigned confirmations, a redirected new replica, reused revision numbers, a decayed pack, forged statuses and heartbeats, no review after a takeover | [Designs only](remaining-trust-in-servers.md). Nothing was built, so none has had a real attempt. |
 | A proxy without `--trust` follows anybody's purge; an unsigned `gc` report | Not attempted. A forged purge revision now also persists in the cache's `purge-revisions`. |
 | A symlink beyond the top million entries | Four designs, none built. It needs an index of the links. |
-| A running mount shows a purged and republished file without its attributes | New with the purge of attributes. It needs an invalidation at the switch, which was not attempted. |
 | A stale link count | It needs a new format. |
 | HTCondor's `PostCmd`, a later `STARTD.STARTER`, and three kinds of transferred files | Attempts failed; their bug files have them. |
-| A purged file that CernVM-FS moves; very short pieces in expired packs | Fixed in part. |
+| Very short pieces of a purged file in expired packs | Fixed in part. |
+| A new release with an old mtime in `usage --unused`, after `gc` | [Fixed in part](bugs/usage-lists-new-release.md). |
 | A purged file on the origin in two runs of a rolling upgrade | Three causes of that symptom are fixed. None is proven to be the one. |
 | Warm reads through overlayfs before Linux 6.5 | Not reproduced, for lack of such a kernel outside emulation. |
 
@@ -33,8 +33,6 @@ after 256 later publishes, which five attempts did not reproduce.
 ## Regressions that were kept
 
 - A warm `ls -lR` on format 2 takes five to six times as long, because no answer depends on the caller's name any more.
-- Every HTCondor job passes through a shell script, so one whose `LD_LIBRARY_PATH` has another `libc.so.6` does not start. A static wrapper program passed the HTCondor tests, and was not adopted yet
-  because it adds a file to every installation.
 - An ordinary user's `zenith exec` is refused if a live subdirectory of the covered mount is bound in a directory that users can write.
 - A restarted mirror serves no manifest until it reaches the origin or a quorum.
 - `expire --keep-last` refuses more often: after `gc` has expired revisions since a kept, tagged release, and after a publish of the parent that changed only a part of an entry.

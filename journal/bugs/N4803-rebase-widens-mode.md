@@ -27,7 +27,7 @@ would still be widened.
 ## Cost
 
 The plain intersection also dropped a colleague's `chmod +x` (K32). Now each class that can read the file in both revisions gets the new write and
-execute bits. A new set-ID bit is still dropped, since its author never saw the new content. `test_rebase_keeps_a_new_execute_bit_for_readers` shows it.
+execute bits. A new set-ID bit [needs a decision](rebase-drops-set-id-bit.md). `test_rebase_keeps_a_new_execute_bit_for_readers` shows it.
 
 ## Tests
 

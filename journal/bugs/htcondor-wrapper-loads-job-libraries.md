@@ -15,16 +15,21 @@ Every job now passes through two bash scripts, which started with its environmen
 
 ## Fix
 
-The wrapper's first line sets those variables aside with `env -S`, which links only the C library. They are restored before the site's wrapper.
+The starter runs the static program `htcondor-job-environment`, which saves every variable under another name before the scripts, and restores them before the site's
+wrapper. An installation without that program runs the scripts directly, and still pins jobs.
+
+## Failed attempts
+
+The first fix set four variables aside with `env -S` in the wrapper's first line. A job's own `libc.so.6` still broke `env`, an empty variable became unset, and bash reset
+its own variables, such as `IFS`.
+
+The launcher is static too, and in every installation. It was rejected for this: the kernel resets the stack limit and the personality for a set-user-ID program.
 
 ## Tests
 
-`test_job_s_libraries_and_locale_do_not_reach_the_wrapper`.
+`test_job_starts_with_its_exact_environment`, `test_job_s_libraries_and_locale_do_not_reach_the_wrapper` and
+`test_job_is_pinned_without_the_program_that_saves_its_environment`.
 
 ## Cost
 
-Two more executions per job. One of those variables that is empty becomes unset. A job's own, incompatible C library still breaks `env`.
-bash still resets its own variables, such as `IFS`. `test_htcondor_job_starts_with_its_exact_environment` is expected to fail for both.
-
-Tried: a static program as the wrapper, which saves all variables under other names and restores them after the scripts. It fixed both
-cases, and passed `tests/test_htcondor.py`. It adds a built file to the package, which the reproduction scripts do not install yet.
+One more installed program. It runs twice per job, in place of `env` and one bash. The order of the variables can change.

@@ -6,6 +6,10 @@
 
 **Cause.** `SelectInheritedRecord` returns the mount's newer record, and the pilot stores its `shown` number as its own, although that record's manifest withdraws it.
 
-**Fix.** Open.
+**Fix.** A new mount still adopts that manifest, but copies no number that it withdraws, unless the mount point's own record demands it.
 
-**Tests.** tests/known_bugs/scripts/ingestion/outage_blocks_pilot_on_unused_withdrawal.py.
+**Cost.** One lookup of the tag in cached catalogs, at a start that inherits a record.
+
+**Tests.** `test_pilot_starts_in_and_after_an_outage_if_only_a_mount_has_a_withdrawn_revision`. The case without a record of
+`test_pilot_in_an_outage_is_refused_on_a_revision_whose_withdrawal_the_cache_has` expected the message of this bug. It now expects that the job reads nothing in the outage,
+and the tag's revision afterwards.

@@ -6,6 +6,12 @@
 
 **Cause.** `TreeReader::LoadCatalog` caches the redacted listing under the original's reference, and the new revision has that same catalog.
 
-**Fix.** Open. Two options are untried. Without that cache entry, each lookup of the job would request the deleted catalog again. Dropping the entry when a manifest changes the purge list must precede the switch, and exclude loads in flight.
+**Fix.** A redacted listing is cached under the original's hash together with that of the purge list. Publishing the catalog again removes it from that list, so no
+reader of the new manifest finds the entry, and nothing needs to be invalidated. While the entry exists, the original is not requested again.
 
-**Tests.** tests/known_bugs/scripts/ingestion/republished_file_lacks_attributes.py.
+Rejected by reasoning: without any entry, each lookup of the job would request the deleted catalog. Dropping the entry when the list changes would have to precede the switch, and exclude loads in flight.
+
+**Cost.** In a repository with a purge, one more hash and cache lookup for each catalog that is not in memory.
+
+**Tests.** `test_mount_shows_the_attributes_of_a_catalog_that_it_has_read_redacted`. Its first version passed without the fix: two other files in the purged pack
+were relocated, which gave the second publish another catalog.

@@ -1,5 +1,6 @@
 """The open bugs that fail or misreport jobs. Each test states the correct behaviour."""
 
+import os
 import subprocess
 
 import pytest
@@ -8,12 +9,26 @@ from harness import run_zenith, wait_until
 from harness.fault_relay import FaultRelay
 from harness.replication import EXIT_UNCONFIRMED, start_group
 from harness.repositories import destroy_disk
+from harness.trees import write_tree
 from test_exec import LIST_PROCESSES, find_caller_pid, make_exec, node  # noqa: F401
+from test_site_reports import get_usage, start_site
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 # A fetch fails after at most four corrupt replies, and the kernel repeats a failed read once.
 CORRUPT_REPLY_COUNT = 10
+
+
+def test_usage_omits_a_new_release_with_an_old_mtime_after_gc(cluster, tmp_path):
+    cluster.start_origin()
+    source = write_tree(tmp_path / "source", {"bin/tool": "1"})
+    os.utime(source, (1000, 1000))
+    cluster.publish(source, "app/v1")
+    cluster.publish({"file": ""}, "other")
+    cluster.run_publisher_command("gc", "--keep=0")
+    start_site(cluster, "site")
+    usage = wait_until(lambda: get_usage(cluster, "--unused=180d"), "the usage", timeout=30)
+    assert usage["releases"] == []
 
 
 def test_jobs_start_after_the_origin_has_lost_a_move_that_followed_a_backward_move(cluster):
