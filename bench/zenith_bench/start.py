@@ -7,6 +7,7 @@ import signal
 import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from . import deployment, jobs, profiles, results, workers, workspace
@@ -98,8 +99,10 @@ def verify_files(deployed: Deployment, job: Job) -> None:
 
 def measure_states(deployed: Deployment, job: Job, previous_job: Job | None,
                    arguments: argparse.Namespace,
-                   running_job_count: int = 0) -> dict[str, dict[str, float]]:
-    """Returns the measurement of each requested state."""
+                   running_job_count: int = 0,
+                   prepare_job: Callable[[list[Worker]], None] | None = None
+                   ) -> dict[str, dict[str, float]]:
+    """Returns the measurement of each requested state. `prepare_job` follows `previous_job`."""
     states = arguments.state or STATES
     measurements = {}
     time.sleep(PROXY_UPTIME_S if deployed.site.proxy_urls else 0)
@@ -111,6 +114,8 @@ def measure_states(deployed: Deployment, job: Job, previous_job: Job | None,
             if previous_job and any(outcome.error for outcome
                                     in workers.run_storm(storm_workers, previous_job, 0)):
                 raise BenchmarkError(f"--previous-job {previous_job.name} failed")
+        if state == "cold-proxy" and prepare_job:
+            prepare_job(storm_workers)
         if state == "cold-proxy" and arguments.fault:
             threading.Timer(arguments.fault_time, deployed.site.group.send_signal,
                             ("proxy-0", FAULT_SIGNALS[arguments.fault])).start()

@@ -2,6 +2,8 @@
 
 import argparse
 import collections
+import functools
+import re
 import shutil
 import statistics
 import sys
@@ -13,10 +15,10 @@ from . import profiles, release_pairs, results, start, workers, workspace
 from .cvmfs import Cvmfs
 from .deployment import Deployment, deploy_system
 from .jobs import Job
-from .processes import BenchmarkError
+from .processes import BenchmarkError, wait_until
 from .release_pairs import ReleasePair
 from .system import System
-from .zenith import Zenith
+from .zenith import Zenith, wait_for_replica
 
 # seen: the site ran this program before. unseen: it ran only others. other-site: another site ran
 # this program, so the proxy is empty. no-history: nobody has run anything. cached: like seen, but
@@ -25,8 +27,7 @@ SCENARIOS = ["no-history", "seen", "cached", "unseen", "other-site"]
 # The time for a report to reach the origin, and for what was learned to come back.
 REPORT_DELAY_S = 3
 # With the pair and the label, these options identify a history that --keep-history has cached.
-HISTORY_OPTIONS = ["files", "variants", "all_programs", "repack", "repack_predecessor", "proxies",
-                   "publish_delay"]
+HISTORY_OPTIONS = ["files", "variants", "all_programs", "repack", "repack_predecessor", "proxies"]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,8 +41,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--scenario", action="append", choices=SCENARIOS,
                         help="repeatable (default: all)")
     parser.add_argument("--max-programs", type=int, help="measure only this many per scenario")
-    parser.add_argument("--publish-delay", type=float, default=15, metavar="SECONDS",
-                        help="from the publish to the first job (default: %(default)s)")
+    parser.add_argument("--publish-delay", type=float, default=2, metavar="SECONDS",
+                        help="from the publish to the first job, which also waits until the "
+                             "replica serves the release (default: %(default)s)")
+    parser.add_argument("--publish-once", action="store_true",
+                        help="publish with the history, and restart the servers for each job; "
+                             "faster, but the origin has then finished inheriting the traces")
     parser.add_argument("--repack", action="store_true",
                         help="run the earlier jobs on the release itself, then `zenith repack` it")
     parser.add_argument("--keep-history", action="store_true",
@@ -72,9 +77,28 @@ def run_history(deployed: Deployment, history_jobs: list[Job], round_count: int 
             shutil.rmtree(worker.directory, ignore_errors=True)
 
 
+def publish_successor(deployed: Deployment, system: Zenith, pair: ReleasePair,
+                      arguments: argparse.Namespace, job_workers: list[workers.Worker]) -> None:
+    """Returns --publish-delay seconds after the publish, or else once jobs can see the release."""
+    tree = pair.new_jobs[0].tree
+    wan_bytes = deployed.site.network.get_counters()["wan_bytes"]
+    if not arguments.repack:
+        system.publish_to_site(deployed.site, tree)
+    elif system.has_command("repack"):
+        system.repack_release(deployed.site, tree.releases[0])
+    start_time = time.monotonic() + arguments.publish_delay
+    wait_for_replica(deployed.site.network.servers)
+    for worker in job_workers:
+        if worker.mount_point.is_mount():
+            wait_until((worker.mount_point / tree.releases[0]).exists, "the mount's switch")
+    time.sleep(max(0, start_time - time.monotonic()))
+    pushed_bytes = deployed.site.network.get_counters()["wan_bytes"] - wan_bytes
+    print(f"{system.label}: the proxy fetched {pushed_bytes / 1e6:.1f} MB of {tree.name} "
+          "before its first job", file=sys.stderr)
+
+
 def create_site_history(paths: workspace.Workspace, system: Zenith, pair: ReleasePair,
                         arguments: argparse.Namespace) -> None:
-    new_tree = pair.new_jobs[0].tree
     history_jobs = pair.new_jobs if arguments.repack else pair.old_jobs
     system.publish_tree(history_jobs[0].tree)
     with deploy_system(paths, system, arguments) as deployed:
@@ -83,15 +107,8 @@ def create_site_history(paths: workspace.Workspace, system: Zenith, pair: Releas
             system.repack_release(deployed.site, history_jobs[0].tree.releases[0])
             time.sleep(REPORT_DELAY_S)
             run_history(deployed, history_jobs[:1], round_count=1)
-        wan_bytes = deployed.site.network.get_counters()["wan_bytes"]
-        if not arguments.repack:
-            system.publish_to_site(deployed.site, new_tree)
-        elif system.has_command("repack"):
-            system.repack_release(deployed.site, new_tree.releases[0])
-        time.sleep(arguments.publish_delay)
-        pushed_bytes = deployed.site.network.get_counters()["wan_bytes"] - wan_bytes
-        print(f"{system.label}: the proxy fetched {pushed_bytes / 1e6:.1f} MB of {new_tree.name} "
-              "before its first job")
+        if arguments.publish_once:
+            publish_successor(deployed, system, pair, arguments, [])
         system.save_site(deployed.site)
 
 
@@ -102,14 +119,16 @@ def select_cached_history(paths: workspace.Workspace, system: Zenith, pair: Rele
         system.repository.parent.rename(directory)
 
     options = "-".join(str(getattr(arguments, name)) for name in HISTORY_OPTIONS)
-    name = f"histories/{arguments.case}-{pair.new_jobs[0].tree.name}-{options}-{system.label}"
+    options += f"-{arguments.publish_delay}" if arguments.publish_once else ""
+    label = re.sub(r"/[^+]*", "", system.label)  # Keeps the suffix +squid.
+    name = f"histories/{arguments.case}-{pair.new_jobs[0].tree.name}-{options}-{label}"
     system.select_repository(
         paths.get_cached(name, save_history, arguments.republish) / "repository")
 
 
 def prepare_history(paths: workspace.Workspace, system: System, pair: ReleasePair,
                     arguments: argparse.Namespace) -> None:
-    """Leaves `system` in its state of --publish-delay seconds after the new release's publish."""
+    """Readies `system` for the measured jobs. Zenith has the release only with --publish-once."""
     old_job, new_job = pair.old_jobs[0], pair.new_jobs[0]
     if isinstance(system, Cvmfs):
         system.publish_successor(old_job.tree, new_job.tree)
@@ -127,14 +146,19 @@ def measure_scenario(paths: workspace.Workspace, systems: list[System], pair: Re
                      scenario: str, arguments: argparse.Namespace) -> Iterator[results.Record]:
     seen_count = count_seen_programs(pair)
     selected = pair.new_jobs[seen_count:] if scenario == "unseen" else pair.new_jobs[:seen_count]
+    has_late_publish = scenario != "no-history" and not arguments.publish_once
     for job in selected[:arguments.max_programs] * arguments.repeats:
         previous_job = pair.old_jobs[pair.new_jobs.index(job)] if scenario == "cached" else None
         for system in systems:
             if isinstance(system, Zenith):
                 system.restores_proxy_caches = scenario != "other-site"
             with deploy_system(paths, system, arguments) as deployed:
+                publish = None
+                if isinstance(system, Zenith) and has_late_publish:
+                    publish = functools.partial(publish_successor, deployed, system, pair,
+                                                arguments)
                 measurement = start.measure_states(deployed, job, previous_job, arguments,
-                                                   arguments.running_jobs)["cold-proxy"]
+                                                   arguments.running_jobs, publish)["cold-proxy"]
             print(f"{arguments.case}, {scenario}, {job.name}, {system.label}: "
                   f"{measurement['p99_s']:.2f} s, {measurement['lan_bytes'] / 1e6:.0f} MB",
                   file=sys.stderr)

@@ -61,6 +61,21 @@ def publish_releases(program: Command, origin_url: str, key: Path, tree: Tree) -
         print(f"published /{release} in {time.monotonic() - start:.1f} s", file=sys.stderr)
 
 
+def wait_for_replica(namespace: Namespace) -> None:
+    """Returns once the replica serves the origin's revision."""
+    def get_revision(url: str) -> int:
+        return int(json.loads(namespace.fetch_text(f"{url}/status"))["revision"] or 0)
+
+    def is_current() -> bool:
+        with contextlib.suppress(BenchmarkError):
+            namespace.fetch_text(f"{replica_url}/manifest")
+            return get_revision(replica_url) == get_revision(ORIGIN_URL)
+        return False
+
+    replica_url = f"http://127.0.0.1:{REPLICA_PORT}"
+    wait_until(is_current, "the replica to serve the origin's revision", timeout_s=1800)
+
+
 class ZenithClient(System):
     """Mounts a repository whose servers another command has started."""
 
@@ -137,20 +152,10 @@ class Zenith(ZenithClient):
 
     def _start_replica(self, group: ProcessGroup, namespace: Namespace, directory: Path) -> None:
         """Returns once the replica serves the origin's revision."""
-        def get_revision(url: str) -> int:
-            return int(json.loads(namespace.fetch_text(f"{url}/status"))["revision"] or 0)
-
-        def is_current() -> bool:
-            with contextlib.suppress(BenchmarkError):
-                namespace.fetch_text(f"{replica_url}/manifest")
-                return get_revision(replica_url) == get_revision(ORIGIN_URL)
-            return False
-
-        replica_url = f"http://127.0.0.1:{REPLICA_PORT}"
         group.start_server("replica", namespace.wrap_command([
             self.binary, "replica", directory / "replica", "--listen", f"0.0.0.0:{REPLICA_PORT}",
             "--trust", directory / "keys" / "root.pub", "--upstream", ORIGIN_URL]))
-        wait_until(is_current, "the replica to serve the origin's revision", timeout_s=1800)
+        wait_for_replica(namespace)
 
     @contextlib.contextmanager
     def _serve_origin(self, directory: Path) -> Iterator[None]:

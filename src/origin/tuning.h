@@ -71,6 +71,8 @@ inline constexpr Duration kMaxCopyRetryDelay = 30s;
 
 // Bounds the delay between a commit and the inheritance of its traces.
 inline constexpr Duration kHeadCheckInterval = 50ms;
+// Smaller bundles, of about 5,000 steps in all, are inherited before a replica has their revision.
+inline constexpr uint64_t kMinProvisionalBundleBytes = 64 * kKiB;
 // Rebuilding bundles and saving histories cost far more than a report, so both are batched.
 inline constexpr Duration kMinFlushInterval = 250ms;
 inline constexpr Duration kMinSaveInterval = 2s;

@@ -87,13 +87,15 @@ bool TraceStore::TryHandleRequest(const HttpRequest& request, const HttpResponde
 }
 
 Status TraceStore::SetIndex(VersionedIndex index) {
-  Status status = file_system_.CreateDirectories(directory_ + "/bundles");
-  if (status.ok()) status = file_system_.SyncDirectory(directory_ + "/bundles");
-  if (status.ok()) {
-    status = WriteFileDurably(file_system_, directory_ + "/index", EncodeStoredIndex(index));
-  }
-  index_server_.SetIndex(std::move(index));
+  const Status status = WriteIndex(index);
+  ServeIndex(std::move(index));
   return status;
+}
+
+Status TraceStore::WriteIndex(const VersionedIndex& index) {
+  ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_ + "/bundles"));
+  ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_ + "/bundles"));
+  return WriteFileDurably(file_system_, directory_ + "/index", EncodeStoredIndex(index));
 }
 
 bool TraceStore::HasBundle(const ObjectRef& bundle) const {

@@ -30,6 +30,9 @@ class TraceStore {
   std::shared_ptr<const VersionedIndex> GetIndex() const { return index_server_.GetIndex(); }
   // Serves `index`, whose bundles are stored, even if it cannot be written. Calls must not overlap.
   Status SetIndex(VersionedIndex index);
+  // The two halves of SetIndex.
+  Status WriteIndex(const VersionedIndex& index);
+  void ServeIndex(VersionedIndex index) { index_server_.SetIndex(std::move(index)); }
 
   bool HasBundle(const ObjectRef& bundle) const;
   // Returns those of `index` that are not stored. Requests for them get a plain status 404.

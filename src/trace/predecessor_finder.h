@@ -19,7 +19,7 @@ struct Succession {
   friend bool operator==(const Succession&, const Succession&) = default;
 };
 
-// Caches a sample of each bundle's paths. Not thread-safe.
+// Caches a sample of each bundle's paths. Thread-safe.
 class PredecessorFinder {
  public:
   using SuccessionFilter = std::function<bool(const Succession&)>;

@@ -21,9 +21,10 @@ int64_t GetLastReportTime(const TraceRecord& record) {
 
 }  // namespace
 
-ReleaseTable::ReleaseTable(TraceStore& store, const TracedTree& tree, LearnerState& state,
-                           int64_t lifetime_seconds)
+ReleaseTable::ReleaseTable(TraceStore& store, ProvisionalIndex& served_index,
+                           const TracedTree& tree, LearnerState& state, int64_t lifetime_seconds)
     : store_(store),
+      served_index_(served_index),
       tree_(tree),
       state_(state),
       lifetime_seconds_(lifetime_seconds),
@@ -146,9 +147,8 @@ void ReleaseTable::Flush() {
 Status ReleaseTable::StoreIndex() {
   EnforceLimits();
   is_index_changed_ = false;
-  index_.version = std::max<uint64_t>(index_.version + 1, GetUnixNanoseconds() / 1'000'000);
   index_.revision = tree_.revision;
-  const Status status = store_.SetIndex(index_);
+  const Status status = served_index_.StoreLearnedIndex(index_);
   store_.RemoveSupersededBundles();
   return status;
 }

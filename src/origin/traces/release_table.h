@@ -6,7 +6,7 @@
 #include "base/lru_cache.h"
 #include "catalog/tree_reader.h"
 #include "origin/traces/learner_state.h"
-#include "replica/trace_store.h"
+#include "origin/traces/provisional_index.h"
 
 namespace zenith {
 
@@ -24,8 +24,8 @@ class ReleaseTable {
  public:
   using HistoryPtr = std::shared_ptr<ReleaseHistory>;
 
-  ReleaseTable(TraceStore& store, const TracedTree& tree, LearnerState& state,
-               int64_t lifetime_seconds);
+  ReleaseTable(TraceStore& store, ProvisionalIndex& served_index, const TracedTree& tree,
+               LearnerState& state, int64_t lifetime_seconds);
 
   // Continues from the store's index. No history may have been opened.
   void LoadIndex();
@@ -65,6 +65,7 @@ class ReleaseTable {
   Status StoreIndex();
 
   TraceStore& store_;
+  ProvisionalIndex& served_index_;
   const TracedTree& tree_;
   LearnerState& state_;
   const int64_t lifetime_seconds_;

@@ -11,12 +11,13 @@ namespace zenith {
 using namespace origin_tuning;
 
 TraceInheritance::TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
-                                   ReleaseTable& table, BlockLoader load_block)
+                                   ReleaseTable& table, PredecessorFinder& finder,
+                                   BlockLoader load_block)
     : store_(store),
       tree_(tree),
       state_(state),
       table_(table),
-      finder_(tree.reader, std::bind_front(&TraceStore::ReadBundle, &store)),
+      finder_(finder),
       aligner_(tree.reader, std::move(load_block)),
       predicted_files_(store.directory() + "/predicted-files") {}
 

@@ -17,7 +17,7 @@ namespace zenith {
 class TraceInheritance {
  public:
   TraceInheritance(TraceStore& store, const TracedTree& tree, LearnerState& state,
-                   ReleaseTable& table, BlockLoader load_block);
+                   ReleaseTable& table, PredecessorFinder& finder, BlockLoader load_block);
 
   // Call after the tree has changed. `old_root` is the root in `old_catalog`, or null if that is
   // unknown. Returns the releases that have changed in place.
@@ -56,7 +56,7 @@ class TraceInheritance {
   const TracedTree& tree_;
   LearnerState& state_;
   ReleaseTable& table_;
-  PredecessorFinder finder_;
+  PredecessorFinder& finder_;
   FileAligner aligner_;
   PredictedFileStore predicted_files_;
   std::deque<Commit> recent_commits_;  // The newest is last.

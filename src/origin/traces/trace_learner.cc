@@ -137,8 +137,6 @@ StatusOr<size_t> TraceLearner::DeleteTraces(const std::string& directory, std::s
 }
 
 Status TraceLearner::FollowHead() {
-  static Histogram& inheritance_seconds = GetLatencyHistogram(
-      "zenith_trace_inheritance_seconds", "Time to bring the traces up to a new revision.");
   if (is_recovering_) {
     if (!is_ready_()) return OkStatus();
     LogFailure("recover the traces",
@@ -148,9 +146,16 @@ Status TraceLearner::FollowHead() {
   }
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
   if (head == nullptr || followed_revision_ == head->manifest.revision) return OkStatus();
+  followed_revision_ = head->manifest.revision;
+  const Status status = InheritTraces(head->manifest);
+  served_index_.CompleteRevision(head->manifest.revision);
+  return status;
+}
+
+Status TraceLearner::InheritTraces(const Manifest& manifest) {
+  static Histogram& inheritance_seconds = GetLatencyHistogram(
+      "zenith_trace_inheritance_seconds", "Time to bring the traces up to a new revision.");
   const MonotonicTime start_time = GetMonotonicTime();
-  const Manifest& manifest = head->manifest;
-  followed_revision_ = manifest.revision;
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, tree_.reader.LoadRoot(manifest.root));
   table_.Flush();  // Before `tree_` changes, since the pending changes refer to the old tree.
   tree_.reader.cache()->Trim(kRetainedCatalogBytes);

@@ -46,6 +46,7 @@ class TraceLearner {
   void RunDueTasks(bool is_stopping) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status SaveState() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status FollowHead() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status InheritTraces(const Manifest& manifest) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   Status LearnReport(TraceReport report) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void LearnTrace(uint64_t report_id, const std::string& release, const TraceSet& set)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -61,11 +62,14 @@ class TraceLearner {
   const std::string state_path_ = store_.directory() + "/learner";
 
   Mutex mutex_;
-  TracedTree tree_ ABSL_GUARDED_BY(mutex_);
+  TracedTree tree_;  // `mutex_` guards all but its reader.
+  PredecessorFinder finder_{tree_.reader, std::bind_front(&TraceStore::ReadBundle, &store_)};
+  ProvisionalIndex served_index_{repository_, store_, tree_.reader, finder_};
   LearnerState state_ ABSL_GUARDED_BY(mutex_);
-  ReleaseTable table_ ABSL_GUARDED_BY(mutex_){store_, tree_, state_, lifetime_.count()};
+  ReleaseTable table_ ABSL_GUARDED_BY(mutex_){store_, served_index_, tree_, state_,
+                                              lifetime_.count()};
   TraceInheritance inheritance_ ABSL_GUARDED_BY(mutex_){
-      store_, tree_, state_, table_, [this](const BlockRef& block) {
+      store_, tree_, state_, table_, finder_, [this](const BlockRef& block) {
         return repository_.objects().ReadRange(block.pack.hash, block.pack_offset,
                                                block.stored_size);
       }};

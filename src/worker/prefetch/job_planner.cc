@@ -35,7 +35,7 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
                                                const Options& options) {
   std::shared_ptr<JobPlanner> planner(new JobPlanner(context, options));
   const std::weak_ptr<JobPlanner> weak = planner;
-  planner->search_ = std::make_shared<TraceSearch>(source, options.tree.revision.root,
+  planner->search_ = std::make_shared<TraceSearch>(source, options.tree.revision,
                                                    [weak](const ReleaseTracesPtr& traces) {
                                                      if (const auto self = weak.lock())
                                                        self->HandleSearchProgress(traces);

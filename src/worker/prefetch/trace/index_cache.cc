@@ -42,22 +42,33 @@ std::string TraceIndexCache::SelectScope(std::string_view directory) {
   return std::string(has_page_ ? directory : "");
 }
 
-void TraceIndexCache::FetchPage(const std::string& scope, std::function<void()> on_done) {
+void TraceIndexCache::RefreshPage(std::string_view directory, uint64_t revision,
+                                  std::function<void()> on_done) {
+  if (FindPage(directory, GetMonotonicTime() + std::chrono::seconds(kMinLifetimeSeconds)))
+    return on_done();
+  const std::string scope = SelectScope(directory);
+  // Servers ignore the parameter, which only changes the cache key.
+  StartFetch(scope, fmt::format("{}&revision={}", MakePageUrlPath(scope), revision),
+             std::move(on_done));
+}
+
+void TraceIndexCache::StartFetch(const std::string& scope, const std::string& url,
+                                 std::function<void()> on_done) {
   MutexLock lock(mutex_);
   std::vector<std::function<void()>>& callbacks = callbacks_[scope];
   callbacks.push_back(std::move(on_done));
   if (callbacks.size() > 1) return;
   lock.unlock();
-  SendRequest(scope, kFirstStallTimeout);
+  SendRequest(scope, url, kFirstStallTimeout);
 }
 
-void TraceIndexCache::SendRequest(const std::string& scope, std::chrono::seconds stall_timeout) {
-  const HttpClientRequest request{.url = MakePageUrlPath(scope),
-                                  .max_response_bytes = kMaxTraceMessageBytes,
-                                  .stall_timeout = stall_timeout};
+void TraceIndexCache::SendRequest(const std::string& scope, const std::string& url,
+                                  std::chrono::seconds stall_timeout) {
+  const HttpClientRequest request{
+      .url = url, .max_response_bytes = kMaxTraceMessageBytes, .stall_timeout = stall_timeout};
   context_.fetcher().SendRequest(request, [=, this](StatusOr<HttpClientResponse> response) {
     if (absl::IsDeadlineExceeded(response.status()) && stall_timeout < kMaxStallTimeout)
-      return SendRequest(scope, 2 * stall_timeout);
+      return SendRequest(scope, url, 2 * stall_timeout);
     const bool has_response = response.ok();
     const auto finish = [this, scope, response = std::move(response)] {
       FinishFetch(scope, response);

@@ -25,7 +25,12 @@ class TraceIndexCache {
 
   // Concurrent calls for one `scope` share a request. If it fails, the expired page is renewed, or
   // an empty one stands in. `on_done` runs once, on any thread, possibly inside the call.
-  void FetchPage(const std::string& scope, std::function<void()> on_done);
+  void FetchPage(const std::string& scope, std::function<void()> on_done) {
+    StartFetch(scope, MakePageUrlPath(scope), std::move(on_done));
+  }
+  // Like FetchPage for the page of `directory`, unless that is a whole index with a long lifetime.
+  // No HTTP cache answers with a page from before it has seen `revision`.
+  void RefreshPage(std::string_view directory, uint64_t revision, std::function<void()> on_done);
 
   // Runs `task` after `delay`, on a thread that must not block.
   void Schedule(Duration delay, std::function<void()> task) {
@@ -38,8 +43,10 @@ class TraceIndexCache {
     MonotonicTime expiry_time;
   };
 
+  void StartFetch(const std::string& scope, const std::string& url, std::function<void()> on_done);
   // Repeats a request that times out, on the best route at that time and with twice the timeout.
-  void SendRequest(const std::string& scope, std::chrono::seconds stall_timeout);
+  void SendRequest(const std::string& scope, const std::string& url,
+                   std::chrono::seconds stall_timeout);
   void FinishFetch(const std::string& scope, const StatusOr<HttpClientResponse>& response);
 
   const PrefetchContext& context_;

@@ -18,6 +18,10 @@ constexpr size_t kMaxDeferringReleases = 4;
 // The delay doubles with each retry.
 constexpr std::chrono::seconds kFirstRetryDelay{2};
 constexpr int kMaxRetryDoublingCount = 4;
+// The first refresh starts at once, since the page may be older than the job's revision. The delay
+// of the others doubles, so they end after a minute.
+constexpr std::chrono::milliseconds kRefreshDelayUnit{125};
+constexpr int kMaxRefreshCount = 9;
 
 }  // namespace
 
@@ -64,7 +68,7 @@ void TraceSearch::SearchProfiles(std::string_view directory, Tasks& tasks) {
   while (profile_directories_.Insert(absl::HashOf(directory))) {
     tasks.emplace_back(
         [this, release = std::string(directory), callback = BeginLoad(LoadKind::kProfiles, "")] {
-          source_.LoadProfiles(root_, release, callback);
+          source_.LoadProfiles(revision_.root, release, callback);
         });
     directory = GetDirectoryPath(directory);
   }
@@ -105,7 +109,41 @@ bool TraceSearch::SearchBundles(const Visit& visit, Tasks& tasks) {
     if (path.empty()) break;
   }
   for (const TraceIndexEntry* entry : packages) RequestBundle(*entry, LoadKind::kBundle, tasks);
+  // An empty index, as of a static server, has no traces that a release could inherit.
+  const bool is_index_empty = page->releases.empty() && page->scope.empty() && !page->is_partial;
+  if (packages.empty() && visit.is_job_read && !page->is_provisional && !is_index_empty)
+    ScheduleRefresh(visit, tasks);
   return true;
+}
+
+void TraceSearch::ScheduleRefresh(const Visit& visit, Tasks& tasks) {
+  if (std::exchange(untraced_visit_, visit) || refresh_count_ == kMaxRefreshCount) return;
+  const Duration delay = kRefreshDelayUnit * ((1 << refresh_count_++) - 1);
+  tasks.emplace_back([this, delay, weak = weak_from_this()] {
+    source_.index().Schedule(delay, [weak] {
+      if (const auto self = weak.lock()) self->StartRefresh();
+    });
+  });
+}
+
+void TraceSearch::StartRefresh() {
+  MutexLock lock(mutex_);
+  const Visit visit = *untraced_visit_;
+  lock.unlock();
+  source_.index().RefreshPage(visit.directory, revision_.number, [weak = weak_from_this(), visit] {
+    if (const auto self = weak.lock()) self->FinishRefresh(visit);
+  });
+}
+
+void TraceSearch::FinishRefresh(const Visit& visit) {
+  Tasks tasks;
+  MutexLock lock(mutex_);
+  const Visit latest_visit = *std::exchange(untraced_visit_, std::nullopt);
+  for (const Visit* item : {&visit, &latest_visit}) {
+    if (!SearchBundles(*item, tasks)) waiting_visits_.push_back(*item);
+  }
+  lock.unlock();
+  for (const auto& task : tasks) task();
 }
 
 void TraceSearch::ScheduleRetry(const Visit& visit, Tasks& tasks) {

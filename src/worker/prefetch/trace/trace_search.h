@@ -8,6 +8,7 @@
 #include "base/recent_map.h"
 #include "worker/prefetch/access_observer.h"
 #include "worker/prefetch/trace/trace_source.h"
+#include "worker/revision/revision.h"
 
 namespace zenith {
 
@@ -20,8 +21,8 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
  public:
   // `on_progress` receives each set of traces, and null after each load has ended. It runs on any
   // thread, possibly inside ObserveAccess.
-  TraceSearch(TraceSource& source, const ObjectRef& root, TraceSource::LoadCallback on_progress)
-      : source_(source), root_(root), on_progress_(std::move(on_progress)) {}
+  TraceSearch(TraceSource& source, const Revision& revision, TraceSource::LoadCallback on_progress)
+      : source_(source), revision_(revision), on_progress_(std::move(on_progress)) {}
 
   // A process that does not yet run a job loads only a few bundles, and no profile.
   void ObserveAccess(const Access& access, bool is_running_job);
@@ -53,6 +54,11 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   // Searches for `visit` again once its provisional page has expired.
   void ScheduleRetry(const Visit& visit, Tasks& tasks) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void RetryVisits();
+  // The job reads in a directory without traces, which may still be on their way from the origin.
+  // Fetches the page of the latest such visit again, a few times, without deferring the heuristics.
+  void ScheduleRefresh(const Visit& visit, Tasks& tasks) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartRefresh();
+  void FinishRefresh(const Visit& visit);
 
   bool IsKnownToTree(std::string_view path) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   TraceSource::LoadCallback BeginLoad(LoadKind kind, std::string key)
@@ -60,7 +66,7 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   void FinishLoad(LoadKind kind, const std::string& key, const ReleaseTracesPtr& traces);
 
   TraceSource& source_;
-  const ObjectRef root_;
+  const Revision revision_;
   const TraceSource::LoadCallback on_progress_;
 
   std::atomic<size_t> bundle_load_count_ = 0;
@@ -71,6 +77,8 @@ class TraceSearch : public std::enable_shared_from_this<TraceSearch> {
   std::deque<Visit> waiting_visits_ ABSL_GUARDED_BY(mutex_);
   std::deque<Visit> retried_visits_ ABSL_GUARDED_BY(mutex_);
   int retry_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<Visit> untraced_visit_ ABSL_GUARDED_BY(mutex_);  // Set while a refresh is pending.
+  int refresh_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // Pages that had expired by this time are fetched again.
   MonotonicTime min_expiry_time_ ABSL_GUARDED_BY(mutex_) = GetMonotonicTime();
   size_t load_count_ ABSL_GUARDED_BY(mutex_) = 0;  // In progress.

@@ -1,0 +1,150 @@
+"""A job that starts right after a publish has traces before the origin has inherited them."""
+
+import contextlib
+import hashlib
+import os
+import random
+import subprocess
+
+import pytest
+
+from harness import find_free_port, wait_until
+from harness.third_party import run_squid
+from harness.traces import (
+    list_pushes,
+    list_reads,
+    list_releases,
+    post_report,
+    wait_for_push,
+    wait_for_release,
+)
+
+REPLAYS = "zenith_client_profile_replays_total"
+# With these random names, a bundle exceeds kMinProvisionalBundleBytes.
+JOB_FILES = [f"lib{index % 10}/{random.Random(index).randbytes(60).hex()}" for index in range(1500)]
+MAX_PAGE_RELEASES = 128
+
+
+def make_release(seed):
+    return {name: f"{seed} {name}" for name in JOB_FILES}
+
+
+@pytest.fixture
+def site(running_cluster):
+    running_cluster.publish(make_release(1), "/app/v1")
+    running_cluster.replicas[0].wait_for_revision(running_cluster.origin.get_revision())
+    post_report(running_cluster.replicas[0], list_reads("app/v1", make_release(1)),
+                running_cluster.proxies[0])
+    wait_for_push(running_cluster, running_cluster.proxies[0], "/app/v1")
+    return running_cluster
+
+
+@contextlib.contextmanager
+def stall_inheritance(origin):
+    """Inheritance from /app/v1 opens this file, which blocks like a disk that does not answer."""
+    path = origin.directory / "state/traces/predicted-files" / hashlib.sha256(b"app/v1").hexdigest()
+    path.parent.mkdir(exist_ok=True)
+    os.mkfifo(path)
+    try:
+        yield
+    finally:
+        descriptor = os.open(path, os.O_RDWR)
+        path.unlink()
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def start_job(mount, release):
+    """Yields a function that makes one job read a list of files."""
+    script = 'while read -r name; do cat "$name" > /dev/null; echo; done'
+    with subprocess.Popen(["sh", "-c", script], cwd=mount.path / release, text=True, bufsize=1,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          start_new_session=True) as job:
+        def read_files(names):
+            for name in names:
+                print(name, file=job.stdin)
+                job.stdout.readline()
+
+        yield read_files
+
+
+def check_replay(mount, release):
+    with start_job(mount, release) as read_files:
+        read_files(JOB_FILES[:2])
+        wait_until(lambda: f'learned traces of "/{release}"' in mount.read_log(), "the traces")
+        read_files(JOB_FILES[1000:1010])
+        wait_until(lambda: mount.get_metric(REPLAYS) == 1, "the replay")
+
+
+def publish_successor(site, release):
+    site.replicas[0].wait_for_revision(site.publish(make_release(2), f"/{release}")["revision"])
+    return wait_for_release(site, f"/{release}", server=site.replicas[0])
+
+
+@pytest.mark.sanitizers
+@pytest.mark.parametrize("release", ["app/v2", "app/renamed"])
+def test_a_job_replays_the_predecessor_until_the_inheritance_ends(site, release):
+    with stall_inheritance(site.origin):
+        entry = publish_successor(site, release)
+        assert entry["bundle"] == list_releases(site)["/app/v1"]["bundle"]
+        check_replay(site.start_mount("--no-trace-reports"), release)
+    inherited = wait_for_release(site, f"/{release}", lambda item: item["predecessor"])
+    assert inherited["bundle"] != entry["bundle"]
+    assert wait_for_push(site, site.proxies[0], f"/{release}")["bundle"] == inherited["bundle"]
+
+
+def test_a_release_in_a_crowded_directory_has_traces_at_once(site):
+    contents = {f"tool{index}/1.0/bin/{name}": name
+                for index in range(MAX_PAGE_RELEASES + 1) for name in "ab"}
+    site.publish(contents, "/app", "--overlay")
+    post_report(site.origin, list_reads("app", contents))
+    wait_until(lambda: len(list_releases(site)) > MAX_PAGE_RELEASES + 1, "the other releases")
+    with stall_inheritance(site.origin):
+        publish_successor(site, "app/v2")
+        check_replay(site.start_mount("--no-trace-reports"), "app/v2")
+
+
+def test_unrelated_software_gets_no_entry_and_no_push_starts_before_a_job(site):
+    with stall_inheritance(site.origin):
+        site.publish({"bin/gcc": "gcc", "lib/libgcc.so": "library"}, "/app/v3")
+        publish_successor(site, "app/v2")
+        assert set(list_releases(site)) == {"/app/v1", "/app/v2"}
+        assert set(list_pushes(site.proxies[0])) == {"/app/v1"}
+
+
+def test_an_origin_that_is_killed_during_the_inheritance_repeats_it(site):
+    site.origin.restart()  # Saves the revision that the traces follow.
+    with stall_inheritance(site.origin):
+        publish_successor(site, "app/v2")
+        site.origin.kill()
+    site.origin.start()
+    entry = wait_for_release(site, "/app/v2", lambda item: item["predecessor"], site.replicas[0])
+    assert entry["predecessor"] == "/app/v1"
+
+
+@pytest.mark.parametrize("old_binary", ["0.5.0"], indirect=True)
+def test_released_servers_pass_the_entry_on_and_then_push(site, old_binary):
+    for server in (site.replicas[0], site.proxies[0]):
+        server.binary = old_binary
+        server.restart()
+    with stall_inheritance(site.origin):
+        publish_successor(site, "app/v2")
+        check_replay(site.start_mount("--no-trace-reports"), "app/v2")
+    wait_for_release(site, "/app/v2", lambda item: item["predecessor"])
+    wait_for_push(site, site.proxies[0], "/app/v2")
+
+
+@pytest.mark.parametrize("has_squid", [False, True])
+def test_a_running_job_gets_traces_that_arrive_late(site, has_squid, tmp_path):
+    contents = {name: "other" for name in ("bin/a", "bin/b", "bin/c", "bin/d")}
+    site.replicas[0].wait_for_revision(site.publish(contents, "/tool/v1")["revision"])
+    with contextlib.ExitStack() as stack:
+        sources = {}
+        if has_squid:
+            port = find_free_port()
+            stack.enter_context(run_squid([site.replicas[0].port], tmp_path / "cache", port))
+            sources = {"proxies": [f"http://127.0.0.1:{port}"]}
+        mount = site.start_mount("--no-trace-reports", **sources)
+        stack.enter_context(start_job(mount, "tool/v1"))(["bin/a", "bin/b"])
+        post_report(site.origin, list_reads("tool/v1", contents))
+        wait_until(lambda: 'learned traces of "/tool/v1"' in mount.read_log(), "the traces")
