@@ -5,13 +5,21 @@
 namespace zenith {
 namespace {
 
+constexpr uint32_t kUnused = UINT32_MAX;
+
+// Returns 0 for each of `paths` that `traces` use, and kUnused for the others.
+std::vector<uint32_t> MarkUsedPaths(const PathTable& paths,
+                                    std::span<const TraceSet::Member> traces) {
+  std::vector<uint32_t> indexes(paths.size(), kUnused);
+  for (const TraceSet::Member& trace : traces) {
+    for (const TraceSet::Step& step : trace.steps) indexes[step.path_index] = 0;
+  }
+  return indexes;
+}
+
 // Returns a sorted table of the paths that `traces` use, and adapts their indexes to it.
 PathTable SortUsedPaths(const PathTable& paths, std::span<TraceSet::Member> traces) {
-  constexpr uint32_t kUnused = UINT32_MAX;
-  std::vector<uint32_t> new_indexes(paths.size(), kUnused);
-  for (const TraceSet::Member& trace : traces) {
-    for (const TraceSet::Step& step : trace.steps) new_indexes[step.path_index] = 0;
-  }
+  std::vector<uint32_t> new_indexes = MarkUsedPaths(paths, traces);
   std::vector<std::vector<uint32_t>> directories(paths.directories().size());
   for (uint32_t index = 0; index < paths.size(); ++index) {
     if (new_indexes[index] != kUnused) directories[paths.GetDirectory(index)].push_back(index);
@@ -125,10 +133,12 @@ TraceSet::Step InternStep(PathInterner& paths, const ProfileStep& step) {
 }
 
 TraceSet::Member InternTrace(PathInterner& paths, const PathTable& source, TraceSet::Member trace) {
-  for (TraceSet::Step& step : trace.steps) {
-    step.path_index =
-        paths.InternPath(source.GetSplitPath(step.path_index), source.GetFileSize(step.path_index));
+  std::vector<uint32_t> indexes = MarkUsedPaths(source, {&trace, 1});
+  for (uint32_t index = 0; index < source.size(); ++index) {
+    if (indexes[index] != kUnused)
+      indexes[index] = paths.InternPath(source.GetSplitPath(index), source.GetFileSize(index));
   }
+  for (TraceSet::Step& step : trace.steps) step.path_index = indexes[step.path_index];
   return trace;
 }
 

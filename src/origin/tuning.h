@@ -73,6 +73,8 @@ inline constexpr Duration kMaxCopyRetryDelay = 30s;
 inline constexpr Duration kHeadCheckInterval = 50ms;
 // Smaller bundles, of about 5,000 steps in all, are inherited before a replica has their revision.
 inline constexpr uint64_t kMinProvisionalBundleBytes = 64 * kKiB;
+// At most this many larger ones wait to be sampled ahead of a search for a predecessor.
+inline constexpr size_t kMaxPreparedBundles = 1024;
 // Rebuilding bundles and saving histories cost far more than a report, so both are batched.
 inline constexpr Duration kMinFlushInterval = 250ms;
 inline constexpr Duration kMinSaveInterval = 2s;
@@ -86,6 +88,7 @@ inline constexpr uint64_t kMaxHistoryBytes = 32 * kMiB;
 inline constexpr uint64_t kMaxTotalBundleBytes = 4 * kGiB;
 // Leaves cores to publishes.
 inline constexpr int kBundleThreadCount = 4;
+inline constexpr int kMaxMappingThreadCount = 8;
 // Fractions of the lifetime: a removed directory can still be a predecessor for a thirtieth, and a
 // release that has had no report for a tenth is evicted before one with a single, recent report.
 inline constexpr int64_t kRemovalPeriodsPerLifetime = 30;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/thread_pool.h"
 #include "trace/file_aligner.h"
 #include "trace/nearby_packs.h"
 #include "trace/path_lookup.h"
@@ -38,45 +39,90 @@ StatusOr<bool> HasExactProfile(const ObjectLoader& loader, const EntryPtr& relea
   return false;
 }
 
+// Its cache starts empty, so it loads exactly the catalogs that a cold worker needs.
+TreeReader MakeRecordingReader(const ObjectLoader& loader, std::vector<ObjectRef>& catalogs) {
+  return TreeReader([&](const ObjectRef& object) {
+    catalogs.push_back(object);
+    return loader(object);
+  });
+}
+
+// The steps of a set in their order, without most of those that repeat an earlier one.
+struct DistinctSteps {
+  explicit DistinctSteps(const TraceSet& set) {
+    std::vector<std::optional<uint32_t>> first_indexes(set.paths.size());
+    for (const TraceSet::Member& trace : set.traces) {
+      for (const TraceSet::Step& step : trace.steps) {
+        std::optional<uint32_t>& first = first_indexes[step.path_index];
+        const bool is_repeated =
+            first && std::tie(steps[*first].kind, steps[*first].offset, steps[*first].length) ==
+                         std::tie(step.kind, step.offset, step.length);
+        indexes.push_back(is_repeated ? *first : steps.size());
+        if (is_repeated) continue;
+        if (!first || steps[*first].kind != StepKind::kRead) first = steps.size();
+        steps.push_back(step);
+      }
+    }
+  }
+
+  std::vector<TraceSet::Step> steps;
+  std::vector<uint32_t> indexes;  // In `steps`, for each step of each trace.
+};
+
+// Sets `blocks[index]` to those that `steps[index]` reads.
+Status ResolveSteps(const TreeReader& reader, const EntryPtr& release, const PathTable& paths,
+                    std::span<const TraceSet::Step> steps,
+                    std::span<std::vector<BlockRef>> blocks) {
+  PathLookup lookup(reader, release);
+  uint64_t listed_name_count = 0;
+  for (size_t index = 0; index < steps.size(); ++index) {
+    const TraceSet::Step& step = steps[index];
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, lookup.FindEntry(paths.GetPath(step.path_index)));
+    if (step.kind == StepKind::kListing && IsDirectory(entry.get())) {
+      ZENITH_RETURN_IF_ERROR(reader.ListDirectory(
+          *entry, 0, [&](const Entry&) { return ++listed_name_count < kMaxTraceSetSteps; }));
+    }
+    if (step.kind != StepKind::kRead || entry == nullptr) continue;
+    ZENITH_ASSIGN_OR_RETURN(const auto extents,
+                            reader.GetExtents(*entry, step.offset, step.length));
+    for (const auto& [file_offset, extent] : extents) {
+      if (extent.block) blocks[index].push_back(*extent.block);
+    }
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,
                                   TraceSet traces, bool may_add_nearby_packs) {
   TraceBundle bundle{.set = std::move(traces)};
-  absl::flat_hash_set<ObjectRef> listed_objects;
-  // A reader with an empty cache loads exactly the catalogs that a cold worker needs.
-  const TreeReader reader([&](const ObjectRef& object) {
-    if (listed_objects.insert(object).second) bundle.catalogs.push_back(object);
-    return loader(object);
-  });
-  PathLookup lookup(reader, release);
-  std::vector<std::optional<EntryPtr>> entries(bundle.set.paths.size());
+  const DistinctSteps distinct(bundle.set);
+  std::vector<std::vector<BlockRef>> blocks(distinct.steps.size());
+  // Each task takes consecutive steps, so the concatenation of these is in the order of the traces.
+  const int task_count = trace_tuning::GetThreadCount(distinct.indexes.size());
+  std::vector<std::vector<ObjectRef>> catalogs(task_count + 1);
+  ZENITH_RETURN_IF_ERROR(RunInParallel(task_count, task_count, [&](size_t task) {
+    const size_t begin = blocks.size() * task / task_count;
+    const size_t count = blocks.size() * (task + 1) / task_count - begin;
+    return ResolveSteps(MakeRecordingReader(loader, catalogs[task]), release, bundle.set.paths,
+                        std::span(distinct.steps).subspan(begin, count),
+                        std::span(blocks).subspan(begin, count));
+  }));
   PartListBuilder traced_parts;
   std::optional<uint64_t> max_unconfirmed_bytes;
+  auto next_index = distinct.indexes.begin();
   for (const auto& [steps, attributes] : bundle.set.traces) {
     const uint64_t max_pack_bytes =
         attributes.report_count > 1 ? UINT64_MAX : max_unconfirmed_bytes.value_or(UINT64_MAX);
     uint64_t pack_bytes = 0;
-    uint64_t listed_name_count = 0;
-    for (const TraceSet::Step& step : steps) {
-      std::optional<EntryPtr>& entry = entries[step.path_index];
-      if (!entry) {
-        ZENITH_ASSIGN_OR_RETURN(entry, lookup.FindEntry(bundle.set.paths.GetPath(step.path_index)));
-      }
-      if (step.kind == StepKind::kListing && IsDirectory(entry->get())) {
-        ZENITH_RETURN_IF_ERROR(reader.ListDirectory(
-            **entry, 0, [&](const Entry&) { return ++listed_name_count < kMaxTraceSetSteps; }));
-      }
-      if (step.kind != StepKind::kRead || *entry == nullptr) continue;
-      ZENITH_ASSIGN_OR_RETURN(const auto extents,
-                              reader.GetExtents(**entry, step.offset, step.length));
-      for (const auto& [file_offset, extent] : extents) {
-        if (!extent.block) continue;
-        if (!traced_parts.ContainsPack(extent.block->pack)) {
+    for (size_t count = steps.size(); count > 0; --count) {
+      for (const BlockRef& block : blocks[*next_index++]) {
+        if (!traced_parts.ContainsPack(block.pack)) {
           if (pack_bytes >= max_pack_bytes) continue;
-          pack_bytes += extent.block->pack.size;
+          pack_bytes += block.pack.size;
         }
-        traced_parts.AddBlock(*extent.block);
+        traced_parts.AddBlock(block);
       }
     }
     if (!max_unconfirmed_bytes) {
@@ -88,7 +134,16 @@ StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& re
     bundle.pack_ranges.push_back(std::move(part.ranges));
   }
   bundle.is_predicted = may_add_nearby_packs && !HasExactProfile(loader, release).value_or(false);
-  if (bundle.is_predicted) ZENITH_RETURN_IF_ERROR(AppendNearbyPacks(reader, release, bundle));
+  if (bundle.is_predicted) {
+    ZENITH_RETURN_IF_ERROR(
+        AppendNearbyPacks(MakeRecordingReader(loader, catalogs.back()), release, bundle));
+  }
+  absl::flat_hash_set<ObjectRef> listed_catalogs;
+  for (const std::vector<ObjectRef>& list : catalogs) {
+    std::ranges::copy_if(list, std::back_inserter(bundle.catalogs), [&](const ObjectRef& catalog) {
+      return listed_catalogs.insert(catalog).second;
+    });
+  }
   return bundle;
 }
 

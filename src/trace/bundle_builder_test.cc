@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/testing/memory_object_store.h"
+#include "trace/tuning.h"
 
 namespace zenith {
 namespace {
@@ -68,6 +69,24 @@ TEST_F(BundleBuilderTest, AddsNoNearbyPacksIfProfileFitsRelease) {
   };
   EXPECT_EQ(count_packs(uint64_t{12} * kBlockBytes), 6);
   EXPECT_GT(count_packs(uint64_t{11} * kBlockBytes), 6);
+}
+
+TEST_F(BundleBuilderTest, ListsThePacksOfALargeSetInTheOrderOfItsTraces) {
+  const Entry& data = root_->listing->entries().front();
+  std::vector<Trace> traces(2, {.attributes = {.report_count = 2}});
+  std::vector<ObjectRef> expected_packs;
+  for (uint64_t block = 30; block-- > 0;) {
+    expected_packs.push_back(data.extents[block].block->pack);
+    for (size_t index = block < 10 ? 1 : 0; index < traces.size(); ++index) {
+      Profile& steps = traces[index].steps;
+      steps.push_back({"data", data.size, block * kBlockBytes, 1});
+      for (int name = 0; name < 2000; ++name)
+        steps.push_back({.path = fmt::format("{}.{}", block, name), .kind = StepKind::kAbsent});
+    }
+  }
+  const TraceSet set = BuildTraceSet(traces);
+  ASSERT_GT(trace_tuning::GetThreadCount(set.CountSteps()), 1);
+  EXPECT_EQ(BuildBundle(store_.GetLoader(), root_, set, false).value().packs, expected_packs);
 }
 
 TEST_F(BundleBuilderTest, BoundsThePacksOfATraceWithOneReport) {

@@ -82,25 +82,26 @@ class PackPredictor {
   // Visits the directories with traced files before the others.
   Status VisitFiles(const Entry& release) {
     const PathTable& paths = bundle_.set.paths;
-    absl::flat_hash_set<std::string> traced_paths;
+    absl::flat_hash_set<std::string_view> traced_directories;
     for (uint32_t index = 0; index < paths.size(); ++index) {
       if (paths.GetFileSize(index) == 0) continue;
-      const std::string file_path = paths.GetPath(index);
-      std::string_view path = file_path;
-      while (traced_paths.emplace(path).second) path = GetDirectoryPath(path);
+      std::string_view path = GetDirectoryPath(paths.GetSplitPath(index).prefix);
+      while (traced_directories.insert(path).second) path = GetDirectoryPath(path);
     }
     size_t entry_count = 0;
     std::deque pending = {&directories_.emplace_back(VisitedDirectory{"", release})};
     while (!pending.empty() && entry_count < kMaxNearbySearchEntries) {
       VisitedDirectory* directory = pending.front();
       pending.pop_front();
+      const std::string prefix = AppendName(directory->path, "");
       Status status;
       ZENITH_RETURN_IF_ERROR(reader_.ListDirectory(directory->entry, 0, [&](const Entry& child) {
-        const std::string path = AppendName(directory->path, child.name);
-        const bool is_traced = traced_paths.contains(path);
-        if (child.is_file()) status = VisitFile(child, is_traced, directory);
-        if (child.is_directory()) {
-          pending.insert(is_traced ? pending.begin() : pending.end(),
+        if (child.is_file()) {
+          const std::optional<uint32_t> index = paths.FindPath({prefix, child.name});
+          status = VisitFile(child, index && paths.GetFileSize(*index) > 0, directory);
+        } else if (child.is_directory()) {
+          const std::string path = prefix + child.name;
+          pending.insert(traced_directories.contains(path) ? pending.begin() : pending.end(),
                          &directories_.emplace_back(VisitedDirectory{path, child, directory}));
         }
         return status.ok() && ++entry_count < kMaxNearbySearchEntries;

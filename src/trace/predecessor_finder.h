@@ -39,6 +39,9 @@ class PredecessorFinder {
                                                       const ReleaseMap& releases,
                                                       const SuccessionFilter& filter = nullptr);
 
+  // Caches what a later search needs of `bundle`, which may take a tenth of a second to decode.
+  void PrepareCandidate(const ObjectRef& bundle) { LoadSample(bundle); }
+
  private:
   struct Candidate;
   struct Sample;

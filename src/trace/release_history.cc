@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "base/thread_pool.h"
 #include "trace/tuning.h"
 
 namespace zenith {
@@ -74,13 +75,25 @@ void AddVotes(StoredTrace& trace, const TraceAttributes& votes) {
       std::max(attributes.last_report_unix_seconds, votes.last_report_unix_seconds);
 }
 
+std::vector<StoredTrace> BuildStoredTraces(const TraceSet& set) {
+  std::vector<std::optional<StoredTrace>> results(set.traces.size());
+  RunInParallel(results.size(), GetThreadCount(set.CountSteps()), [&](size_t index) {
+    results[index].emplace(set, index);
+    return OkStatus();
+  }).IgnoreError();
+  std::vector<StoredTrace> traces;
+  traces.reserve(results.size());
+  for (std::optional<StoredTrace>& result : results) traces.push_back(*std::move(result));
+  return traces;
+}
+
 }  // namespace
 
 ReleaseHistory::ReleaseHistory(int64_t lifetime_seconds, const TraceSet& traces,
                                const std::vector<TraceRecord>& records)
-    : lifetime_seconds_(lifetime_seconds) {
+    : lifetime_seconds_(lifetime_seconds), traces_(BuildStoredTraces(traces)) {
   for (size_t index = 0; index < traces.traces.size(); ++index) {
-    TraceRecord& record = traces_.emplace_back(traces, index).record;
+    TraceRecord& record = traces_[index].record;
     const TraceAttributes attributes = record.attributes;
     record = records.size() == traces.traces.size()
                  ? records[index]
@@ -357,9 +370,8 @@ void ReleaseHistory::AgeReportCounts() {
 
 void ReleaseHistory::AddInheritedTraces(const TraceSet& traces) {
   std::vector<StoredTrace> added;
-  for (size_t index = 0; index < traces.traces.size(); ++index) {
-    if (traces.traces[index].steps.empty()) continue;
-    StoredTrace inherited(traces, index);
+  for (StoredTrace& inherited : BuildStoredTraces(traces)) {
+    if (inherited.step_count == 0) continue;
     inherited.record.attributes.report_count =
         std::min(GetReportCount(inherited), kMaxInheritedReportCount);
     inherited.record.is_inherited = true;
@@ -382,8 +394,9 @@ void ReleaseHistory::AddInheritedTraces(const TraceSet& traces) {
 }
 
 void ReleaseHistory::ReplaceSteps(const TraceSet& traces) {
-  for (size_t index = 0; index < std::min(traces.traces.size(), traces_.size()); ++index) {
-    StoredTrace mapped(traces, index);
+  std::vector<StoredTrace> mapped_traces = BuildStoredTraces(traces);
+  for (size_t index = 0; index < std::min(mapped_traces.size(), traces_.size()); ++index) {
+    StoredTrace& mapped = mapped_traces[index];
     if (mapped.encoded_steps == traces_[index].encoded_steps) continue;
     mapped.record.id = traces_[index].record.id;
     mapped.record.is_inherited = true;

@@ -29,7 +29,7 @@ class TraceMapper {
   explicit TraceMapper(const MappingContext& context) : context_(context) {}
 
   StatusOr<MappedTraceSet> MapSets(std::span<const TraceSet> sets) {
-    for (const TraceSet& set : sets) CopyTraces(set);
+    for (const TraceSet& set : sets) CopyTraces(set, /*may_repeat_paths=*/sets.size() > 1);
     const size_t task_count = context_.thread_count;
     ZENITH_RETURN_IF_ERROR(RunInParallel(task_count, context_.thread_count, [&](size_t task) {
       return ResolvePaths(paths_.size() * task / task_count,
@@ -57,7 +57,7 @@ class TraceMapper {
   };
 
   // The paths of a set stay in their order, so that a resolver stays within few directories.
-  void CopyTraces(const TraceSet& set) {
+  void CopyTraces(const TraceSet& set, bool may_repeat_paths) {
     std::vector<std::array<uint32_t, 4>> indexes(set.paths.size(),
                                                  {kNoPath, kNoPath, kNoPath, kNoPath});
     const auto get_index = [&](const TraceSet::Step& step) -> uint32_t& {
@@ -70,7 +70,7 @@ class TraceMapper {
       for (const StepKind kind :
            {StepKind::kRead, StepKind::kLookup, StepKind::kAbsent, StepKind::kListing}) {
         uint32_t& index = get_index({path_index, kind});
-        if (index != kNoPath) index = AddPath(set.paths, path_index, kind);
+        if (index != kNoPath) index = AddPath(set.paths, path_index, kind, may_repeat_paths);
       }
     }
     for (const TraceSet::Member& trace : set.traces) {
@@ -80,24 +80,27 @@ class TraceMapper {
     }
   }
 
-  uint32_t AddPath(const PathTable& paths, uint32_t index, StepKind kind) {
+  uint32_t AddPath(const PathTable& paths, uint32_t index, StepKind kind, bool may_be_repeated) {
     const uint64_t size = kind == StepKind::kRead ? paths.GetFileSize(index) : 0;
-    const auto [prefix, name] = paths.GetSplitPath(index);
-    const auto [found, is_new] =
-        path_indexes_.try_emplace({prefix, name, kind, size}, paths_.size());
-    if (is_new) {
-      paths_.push_back({.old_path = paths.GetPath(index), .kind = kind, .old_size = size});
-      states_.emplace_back();
+    if (may_be_repeated) {
+      const auto [prefix, name] = paths.GetSplitPath(index);
+      const auto [found, is_new] =
+          path_indexes_.try_emplace({prefix, name, kind, size}, paths_.size());
+      if (!is_new) return found->second;
     }
-    return found->second;
+    paths_.push_back({.old_path = paths.GetPath(index), .kind = kind, .old_size = size});
+    states_.emplace_back();
+    return paths_.size() - 1;
   }
 
   // Each thread may wait for catalogs, one round trip at a time.
   Status ResolvePaths(size_t index, size_t end_index) {
-    const auto& [reader, release, predecessor, predicted_files, aligner, thread_count] = context_;
+    const TreeReader& reader = context_.reader;
+    const ReleaseLocation& release = context_.release;
     StepResolver resolver(release.root, release.path);
     std::optional<StepResolver> old_resolver;
-    if (predecessor) old_resolver.emplace(predecessor->root, predecessor->path);
+    if (const auto& predecessor = context_.predecessor)
+      old_resolver.emplace(predecessor->root, predecessor->path);
     for (; index < end_index; ++index) {
       MappedPath& path = paths_[index];
       const ProfileStep step{.path = path.old_path, .kind = path.kind};
@@ -110,8 +113,8 @@ class TraceMapper {
       if (path.kind != StepKind::kRead) continue;
       path.size = resolved->entry->size;
       // Copy the entry, because `resolved->entry` would keep its whole listing in memory.
-      path.entry = std::make_shared<Entry>(*resolved->entry);
-      if (!old_resolver) continue;
+      if (path.IsRebuilt()) path.entry = std::make_shared<Entry>(*resolved->entry);
+      if (!old_resolver || !(context_.keeps_predecessors || path.IsRebuilt())) continue;
       resolved = old_resolver->ResolvePath(reader, step).value_or(std::nullopt);
       if (resolved) path.predecessor = std::make_shared<Entry>(*resolved->entry);
     }
@@ -205,17 +208,25 @@ StatusOr<MappedTraceSet> MapTraces(const MappingContext& context, std::span<cons
 }
 
 TraceSet BuildMappedSet(const MappedTraceSet& mapped, std::string_view release) {
+  std::vector<uint32_t> indexes(mapped.paths.size(), kNoPath);
+  for (const TraceSet::Member& trace : mapped.traces) {
+    for (const TraceSet::Step& step : trace.steps) indexes[step.path_index] = 0;
+  }
+  // In the order of `mapped.paths`, which changes the directory seldom.
   PathInterner paths;
-  std::vector<TraceSet::Member> traces;
-  for (const auto& [steps, attributes] : mapped.traces) {
-    traces.push_back({{}, attributes});
-    for (const auto& [path_index, kind, offset, length] : steps) {
-      const MappedPath& path = mapped.paths[path_index];
-      if (!IsAtOrBelow(path.path, release)) continue;
-      traces.back().steps.push_back(InternStep(
-          paths,
-          {std::string(GetRelativePath(path.path, release)), path.size, offset, length, kind}));
-    }
+  for (size_t index = 0; index < indexes.size(); ++index) {
+    const MappedPath& path = mapped.paths[index];
+    if (std::exchange(indexes[index], kNoPath) == kNoPath || !IsAtOrBelow(path.path, release))
+      continue;
+    const ProfileStep step{.path = std::string(GetRelativePath(path.path, release)),
+                           .file_size = path.size,
+                           .kind = path.kind};
+    indexes[index] = InternStep(paths, step).path_index;
+  }
+  std::vector<TraceSet::Member> traces = mapped.traces;
+  for (auto& [steps, attributes] : traces) {
+    for (TraceSet::Step& step : steps) step.path_index = indexes[step.path_index];
+    std::erase_if(steps, [](const TraceSet::Step& step) { return step.path_index == kNoPath; });
   }
   return MakeTraceSet(paths.table(), std::move(traces));
 }

@@ -34,6 +34,7 @@ struct MappingContext {
   const PredictedFiles* predicted_files = nullptr;  // Of `predecessor`.
   FileAligner* aligner = nullptr;                   // If null, offsets are only scaled.
   int thread_count = 4;
+  bool keeps_predecessors = true;  // Otherwise only rebuilt files get MappedPath::predecessor.
 };
 
 // What a path of the traces corresponds to, for one kind of step.
@@ -45,7 +46,7 @@ struct MappedPath {
   StepKind kind = StepKind::kRead;
   uint64_t old_size = 0;
   uint64_t size = 0;
-  EntryPtr entry;        // Only for kRead, and null for an added file.
+  EntryPtr entry;        // Only for a rebuilt file.
   EntryPtr predecessor;  // The file that `old_path` names, or null.
 };
 

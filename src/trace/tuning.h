@@ -73,6 +73,10 @@ inline constexpr uint64_t kMinUnconfirmedPackBytes = 256 * kMiB;
 inline constexpr size_t kStepsPerRegion = 16;
 inline constexpr size_t kMaxLargeTraceCount = 16;
 inline constexpr size_t kMaxSmallSetSteps = 200'000;
+// Returns how many threads convert or resolve a set with `step_count` steps.
+constexpr int GetThreadCount(size_t step_count) {
+  return step_count > kMaxSmallSetSteps / 4 ? 4 : 1;
+}
 // These bound how long past popularity protects a trace.
 inline constexpr uint64_t kMaxTotalReportCount = 512;
 inline constexpr uint32_t kMaxInheritedReportCount = 16;

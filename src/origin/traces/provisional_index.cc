@@ -15,6 +15,18 @@ bool TryAddEntry(VersionedIndex& index, const TraceIndexEntry& entry) {
          index.releases.emplace(entry.release, entry).second;
 }
 
+// Appends the large bundles that `old_releases` lacks.
+void AppendNewBundles(const ReleaseMap& old_releases, const ReleaseMap& releases,
+                      std::vector<ObjectRef>& bundles) {
+  for (const auto& [release, entry] : releases) {
+    if (entry.bundle.size < kMinProvisionalBundleBytes || bundles.size() == kMaxPreparedBundles)
+      continue;
+    const auto old_entry = old_releases.find(release);
+    if (old_entry == old_releases.end() || old_entry->second.bundle != entry.bundle)
+      bundles.push_back(entry.bundle);
+  }
+}
+
 }  // namespace
 
 ProvisionalIndex::ProvisionalIndex(Repository& repository, TraceStore& store,
@@ -27,13 +39,22 @@ ProvisionalIndex::ProvisionalIndex(Repository& repository, TraceStore& store,
 
 void ProvisionalIndex::RunUntilStopped(const std::stop_token& stop_token) {
   std::shared_ptr<const RepositoryHead> head;
+  auto index = std::make_shared<const VersionedIndex>();
+  std::vector<ObjectRef> new_bundles;
   do {
     const std::shared_ptr<const RepositoryHead> old_head =
         std::exchange(head, repository_.GetHead());
-    if (old_head == nullptr || head == nullptr || old_head->manifest.root == head->manifest.root)
-      continue;
-    if (const Status status = AddEntries(old_head->manifest.root, head->manifest); !status.ok())
-      LogDebug("revision {} gets no provisional traces: {}", head->manifest.revision, status);
+    if (old_head != nullptr && head != nullptr && old_head->manifest.root != head->manifest.root) {
+      if (const Status status = AddEntries(old_head->manifest.root, head->manifest); !status.ok())
+        LogDebug("revision {} gets no provisional traces: {}", head->manifest.revision, status);
+    }
+    // Only one bundle per iteration, so that a commit waits for no more.
+    if (const auto old_index = std::exchange(index, store_.GetIndex()); old_index != index)
+      AppendNewBundles(old_index->releases, index->releases, new_bundles);
+    if (!new_bundles.empty()) {
+      finder_.PrepareCandidate(new_bundles.back());
+      new_bundles.pop_back();
+    }
   } while (SleepUnlessStopped(kHeadCheckInterval, stop_token));
 }
 

@@ -192,7 +192,9 @@ Status TraceInheritance::ApplySuccession(const Succession& succession, const Ent
       .release = {tree_.root, release},
       .predecessor = {{old_root == nullptr ? tree_.root : old_root, predecessor}},
       .predicted_files = &old_files,
-      .aligner = &aligner_};
+      .aligner = &aligner_,
+      .thread_count = std::min(GetCoreCount(), kMaxMappingThreadCount),
+      .keeps_predecessors = false};
   // Add no new files to the traces of a package tree: a package that is added beside the traced
   // ones is unrelated to their jobs.
   if (release == predecessor && IsPackageTree(releases, release)) context.predecessor.reset();
