@@ -197,3 +197,35 @@ def test_rollback_or_copy_without_the_target_of_a_distant_link_is_refused(
     assert_link_is_protected(cluster, "views/default/data", "cp", "sw/app/saved", "sw/app/v1",
                              "--allow=overwrite")
     cluster.run_publisher_command("rollback", with_target, "--path=sw/app/v1")
+
+
+def publish_distant_view(cluster, links):
+    """Publishes `links` beyond the entries that a publisher searches. Returns their directory."""
+    cluster.publish({str(index): "" for index in range(1100)}, "files/0")
+    for index in range(1, 11):  # Each copy doubles the number of entries.
+        cluster.run_publisher_command("cp", "files", f"files/{index}")
+    directory = "/".join(["views"] * 15)
+    view = {name: Path(target.replace("TOP/", "../" * 15)) for name, target in links.items()}
+    cluster.publish({**view, **{str(index): "" for index in range(2000)}}, directory)
+    return directory
+
+
+def test_link_beyond_a_million_entries_is_protected(cluster):
+    cluster.publish({**RELEASE, "share/data": "1", "share/other": "2"}, "sw/app/v4")
+    set_links(cluster, "sw/app/latest=v4")
+    directory = publish_distant_view(
+        cluster, {"tool": "TOP/sw/app/v1/bin/tool", "data": "TOP/sw/app/latest/share/data"})
+    assert_link_is_protected(cluster, f"{directory}/tool", "rm", "sw/app/v1")
+    assert_link_is_protected(cluster, f"{directory}/data", "rm", "sw/app/v4/share/data")
+    cluster.run_publisher_command("rm", "sw/app/v2", "sw/app/v4/share/other")
+    cluster.origin.restart()
+    assert_link_is_protected(cluster, f"{directory}/tool", "rm", "sw/app/v1")
+    cluster.run_publisher_command("rm", "sw/app/v1", f"{directory}/tool")
+
+
+@pytest.mark.parametrize("old_binary", ["0.5.0"], indirect=True)
+def test_removal_from_a_large_tree_warns_of_a_released_origin(cluster, old_binary):
+    publish_distant_view(cluster, {})
+    cluster.origin.binary = old_binary
+    cluster.origin.restart()
+    assert "upgrade the origin" in cluster.run_publisher_command("rm", "sw/app/v1").stderr

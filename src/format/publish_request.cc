@@ -59,7 +59,7 @@ StatusOr<SignedPublishRequest> DecodePublishRequest(std::string_view bytes) {
   }
   const std::string_view signer_bytes = reader.ReadBytes(kKeySize);
   PublishRequest request;
-  request.type = ReadEnum(reader, PublishRequest::Type::kConfirmStart);
+  request.type = ReadEnum(reader, PublishRequest::Type::kFindLinks);
   request.session_id = reader.ReadBytes(kSessionIdBytes);
   request.sequence_number = reader.ReadVarint();
   const bool is_purge = request.type == PublishRequest::Type::kPurge;

@@ -63,6 +63,7 @@ struct PublishRequest {
     kPurge = 8,           // PurgeRequest, answered by CollectReply.
     kGetHeadAge = 9,      // A revision number, answered by milliseconds, both in decimal.
     kConfirmStart = 10,   // No message, answered by a CommitReply for the session's first revision.
+    kFindLinks = 11,      // IncomingLinkQuery, answered by CollectReply.
   };
 
   Type type = Type::kBegin;

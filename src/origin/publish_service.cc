@@ -24,6 +24,7 @@ using State = CommitReply::State;
 constexpr std::chrono::milliseconds kMaxRequestWait{2'000};
 constexpr std::chrono::seconds kMaxIndexWait{10};
 constexpr std::chrono::milliseconds kRecoveryPollInterval{50};
+constexpr std::chrono::milliseconds kLinkQueryPause{50};
 constexpr std::chrono::seconds kSessionExpiryInterval{2};
 
 // The catalogs that a publish has verified are rarely needed again.
@@ -56,6 +57,7 @@ PublishService::PublishService(const Dependencies& dependencies)
       reader_(std::bind_front(&ObjectStore::Get, &dependencies.repository.objects())),
       storage_{dependencies.repository.objects(), reader_, dependencies.index},
       file_threads_("verify-file", std::clamp(GetCoreCount(), 2, 32)),
+      link_index_(std::bind_front(&ObjectStore::Get, &dependencies.repository.objects())),
       index_thread_(std::bind_front(&PublishService::CatchUpIndex, this)),
       expiry_thread_(std::bind_front(&PublishService::ExpireSessions, this)) {}
 
@@ -100,6 +102,9 @@ StatusOr<std::string> PublishService::HandleRequest(std::string_view body,
       return PollMaintenance(request,
                              std::bind_front(&PublishService::RunPurge, this, session->signer,
                                              session->dry_run, request.message));
+    case RequestType::kFindLinks:
+      ZENITH_RETURN_IF_ERROR(AuthorizePublishing(principal));
+      return FindLinks(request.message);
     case RequestType::kDeleteTraces:
       return DeleteTraces(*session, principal, request.message);
     case RequestType::kGetHeadAge: {
@@ -280,6 +285,19 @@ StatusOr<CommitReply> PublishService::CommitChangeSet(PublishSession& session,
     reply->state = State::kConfirmed;
   }
   return *reply;
+}
+
+StatusOr<std::string> PublishService::FindLinks(std::string_view message) {
+  ZENITH_ASSIGN_OR_RETURN(const IncomingLinkQuery query, DecodeIncomingLinkQuery(message));
+  // The publisher ignores a link that its base revision lacks, and the commit checks that one.
+  ZENITH_ASSIGN_OR_RETURN(
+      const std::optional<std::vector<TreePath>> paths,
+      link_index_.FindIncomingLinks(dependencies_.repository.GetHead()->manifest.root, query,
+                                    GetMonotonicTime() + kMaxRequestWait));
+  if (paths) return EncodeMessage(CollectReply{true, EncodeLinkPaths(*paths)});
+  // The publisher asks again at once, and other queries need the index too.
+  std::this_thread::sleep_for(kLinkQueryPause);
+  return EncodeMessage(CollectReply{});
 }
 
 StatusOr<std::string> PublishService::PollMaintenance(

@@ -9,6 +9,7 @@
 
 #include "base/mutex.h"
 #include "origin/committer.h"
+#include "origin/link_index.h"
 #include "origin/session_table.h"
 
 namespace zenith {
@@ -38,6 +39,7 @@ class PublishService {
   StatusOr<std::string> BeginSession(const SignedPublishRequest& request,
                                      const Principal& principal);
   StatusOr<std::string> HandleQuery(PublishSession& session, std::string_view message);
+  StatusOr<std::string> FindLinks(std::string_view message);
   Status StoreObjects(PublishSession& session, const Principal& principal,
                       const std::vector<UploadObject>& objects);
   StatusOr<CommitReply> CommitChangeSet(PublishSession& session, const Principal& principal,
@@ -60,6 +62,7 @@ class PublishService {
   const TreeReader reader_;
   const ContentStorage storage_;
   ThreadPool file_threads_;
+  LinkIndex link_index_;
   UploadFilter upload_filter_;
   SessionTable sessions_;
 

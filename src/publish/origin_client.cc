@@ -173,6 +173,10 @@ class HttpOriginClient final : public OriginClient {
     return WaitForReport(RequestType::kPurge, request, [this] { return CheckBaseIsCurrent(); });
   }
 
+  StatusOr<std::string> FindIncomingLinks(std::string_view query) override {
+    return WaitForReport(RequestType::kFindLinks, query);
+  }
+
   StatusOr<uint64_t> FetchHeadAgeMilliseconds() override {
     ZENITH_ASSIGN_OR_RETURN(
         const std::string text,

@@ -125,6 +125,10 @@ class OriginClient {
   // Likewise for an encoded PurgeRequest.
   virtual StatusOr<std::string> Purge(std::string_view request) = 0;
 
+  // Returns the encoded answer to an encoded IncomingLinkQuery. An origin up to 0.5.0 answers with
+  // InvalidArgument.
+  virtual StatusOr<std::string> FindIncomingLinks(std::string_view query) = 0;
+
   // Returns how long the origin has run since it committed base_manifest, or 0 after a later
   // commit. An origin up to 0.4.0 answers with InvalidArgument.
   virtual StatusOr<uint64_t> FetchHeadAgeMilliseconds() = 0;

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.trees import write_tree
+from test_link_guard import publish_distant_view
 from test_publish_conflicts import check_restarted_publish
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
@@ -46,13 +47,9 @@ def test_publish_starts_over_after_its_base_revision_has_expired(cluster, tmp_pa
     check_restarted_publish(cluster, tmp_path, "other", 0, "--keep=0")
 
 
-def test_link_beyond_a_million_entries_is_protected(cluster):
+def test_link_through_another_distant_link_is_protected(cluster):
     """Z64"""
     cluster.start_origin()
-    cluster.publish({"bin/tool": "1"}, "app/v1")
-    cluster.publish({str(index): "" for index in range(1100)}, "files/0")
-    for index in range(1, 11):  # Each copy doubles the number of entries.
-        cluster.run_publisher_command("cp", "files", f"files/{index}")
-    view = {"tool": Path("../" * 15 + "app/v1/bin/tool"), **{str(i): "" for i in range(2000)}}
-    cluster.publish(view, "/".join(["views"] * 15))
-    cluster.run_publisher_command("rm", "app/v1", expected_exit_code=1)
+    cluster.publish({"bin/tool": "1", "bin/other": "2"}, "app/v1")
+    publish_distant_view(cluster, {"release": "TOP/app/v1", "tool": "release/bin/tool"})
+    cluster.run_publisher_command("rm", "app/v1/bin/tool", expected_exit_code=1)

@@ -150,7 +150,42 @@ class BrokenLinkFinder {
         } else if (samples_next_level && level.size() < kMaxLevelDirectoryCount &&
                    name_count <= kMaxLevelNameCount) {
           level.push_back(std::move(directory));
+        } else {
+          has_skipped_directory_ = true;
         }
+      }
+    }
+    return OkStatus();
+  }
+
+  // If SearchTopLevels has not read the whole tree, checks the links into the trees that lose a
+  // name.
+  Status SearchSkippedLevels(const IncomingLinkFinder& find_links) {
+    if (!has_skipped_directory_ || description_) return OkStatus();
+    IncomingLinkQuery query;
+    std::set<TreePath> scopes;
+    for (const auto& [name, paths] : removal_scopes_) {
+      if (removal_scopes_.size() <= kMaxLinkQueryKeyCount)
+        query.name_keys.push_back(ComputeLinkKey(name));
+      scopes.insert(paths.begin(), paths.end());
+    }
+    AddAliases(scopes);
+    for (auto scope = scopes.begin(); scope != scopes.end() && !description_;) {
+      query.path_keys.clear();
+      for (; scope != scopes.end() && query.path_keys.size() < kMaxLinkQueryKeyCount; ++scope)
+        query.path_keys.push_back(ComputeLinkKey(FormatTreePath(*scope)));
+      const StatusOr<std::vector<TreePath>> paths = find_links(query);
+      if (absl::IsFailedPrecondition(paths.status())) {
+        description_ = fmt::format("a symlink may lead to a removed path, but {}", paths.status());
+        return OkStatus();
+      }
+      ZENITH_RETURN_IF_ERROR(paths.status());
+      for (const TreePath& path : *paths) {
+        if (description_) break;
+        ZENITH_ASSIGN_OR_RETURN(const EntryPtr link,
+                                change_.reader.LookUpPath(change_.after, path));
+        if (link != nullptr && link->is_symlink() && HasRemovedName(path, *link))
+          ZENITH_RETURN_IF_ERROR(CheckLink(path, *link, Scope::kAbove));
       }
     }
     return OkStatus();
@@ -169,6 +204,31 @@ class BrokenLinkFinder {
     std::map<size_t, Level> levels;
     std::vector<std::pair<TreePath, Entry>> links;
   };
+
+  // Adds the paths that `scopes` have through the links above them, such as `latest`.
+  void AddAliases(std::set<TreePath>& scopes) const {
+    std::multimap<TreePath, TreePath> links_by_target;
+    for (const auto& [path, target] : ancestor_links_) {
+      for (TreePath& target_path : ListLexicalTargets({path.begin(), path.end() - 1}, target)) {
+        // A link to one of its own ancestors would give infinitely many aliases.
+        if (!HasPathPrefix(path, target_path))
+          links_by_target.emplace(std::move(target_path), path);
+      }
+    }
+    std::vector<TreePath> added(scopes.begin(), scopes.end());
+    const size_t max_scope_count = scopes.size() + kMaxLinkQueryKeyCount;
+    for (int hop = 0; hop < kMaxSymlinkCount && !added.empty(); ++hop) {
+      for (const TreePath& scope : std::exchange(added, {})) {
+        for (TreePath prefix = scope; !prefix.empty(); prefix.pop_back()) {
+          const auto [begin, end] = links_by_target.equal_range(prefix);
+          for (auto link = begin; link != end && scopes.size() < max_scope_count; ++link) {
+            TreePath alias = JoinTreePaths(link->second, std::span(scope).subspan(prefix.size()));
+            if (scopes.insert(alias).second) added.push_back(std::move(alias));
+          }
+        }
+      }
+    }
+  }
 
   Status SearchLevel(const std::vector<Directory>& level, std::map<size_t, Level>& deeper_levels) {
     std::vector<Findings> findings(level.size());
@@ -281,6 +341,7 @@ class BrokenLinkFinder {
   // Checks a link, or those in a directory without file content, such as a view of releases.
   Status SearchChild(const TreePath& path, const Entry& child, Scope scope) {
     if (child.is_symlink()) {
+      if (search_ == LinkSearch::kWholeChange) ancestor_links_.emplace(path, child.symlink_target);
       // A distant link may enter the release through this one, as through `latest`.
       if (!uncompared_releases_.empty() && HasRemovedName(path, child))
         removal_scopes_[child.name].insert(path);
@@ -336,6 +397,8 @@ class BrokenLinkFinder {
   std::set<TreePath> uncompared_releases_;  // See RecordRemovals.
   uint64_t compared_copy_entry_count_ = 0;
   size_t removed_depth_ = 0;
+  std::map<TreePath, std::string> ancestor_links_;  // The targets of those of SearchAncestors.
+  bool has_skipped_directory_ = false;
   std::optional<std::string> description_;
 };
 
@@ -348,12 +411,14 @@ std::string DescribeBrokenLink(const TreePath& path, const Entry& link) {
 
 StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
                                                     std::span<const Operation> operations,
-                                                    LinkSearch search) {
+                                                    LinkSearch search,
+                                                    const IncomingLinkFinder& find_incoming_links) {
   BrokenLinkFinder finder(change, search);
   for (const Operation& operation : operations) {
     if (operation.EditsTree()) ZENITH_RETURN_IF_ERROR(finder.CheckOperation(operation));
   }
   ZENITH_RETURN_IF_ERROR(finder.SearchTopLevels());
+  if (find_incoming_links) ZENITH_RETURN_IF_ERROR(finder.SearchSkippedLevels(find_incoming_links));
   return finder.description();
 }
 

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -12,6 +13,7 @@
 #include "format/change_set.h"
 #include "format/manifest.h"
 #include "publish/review/change_summary.h"
+#include "publish/review/incoming_links.h"
 
 namespace zenith {
 
@@ -20,17 +22,22 @@ enum class LinkSearch {
   // above those.
   kAboveWrittenPaths,
   // Also links to directories below the written paths, at a cost that follows the difference,
-  // and, if an entry is removed, links in a bounded number of directories elsewhere.
+  // and, if an entry is removed, links elsewhere.
   kWholeChange,
 };
+
+// Returns the paths of the links that an IncomingLinkQuery selects, or kFailedPrecondition if they
+// cannot all be found.
+using IncomingLinkFinder = std::function<StatusOr<std::vector<TreePath>>(const IncomingLinkQuery&)>;
 
 std::string DescribeBrokenLink(const TreePath& path, const Entry& link);
 
 // Returns a sentence about a link that leads to no file after `change`, the result of `operations`,
 // and that either did so before or is what an operation writes. Returns nullopt if it finds none.
-StatusOr<std::optional<std::string>> FindBrokenLink(const TreeChange& change,
-                                                    std::span<const Operation> operations,
-                                                    LinkSearch search);
+// `find_incoming_links`, if set, completes the search in a tree that is too large to read.
+StatusOr<std::optional<std::string>> FindBrokenLink(
+    const TreeChange& change, std::span<const Operation> operations, LinkSearch search,
+    const IncomingLinkFinder& find_incoming_links = nullptr);
 
 struct SearchedTree {
   ListingPtr listing;  // Of its top directory.

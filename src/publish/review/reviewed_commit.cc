@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/logging.h"
 #include "catalog/purge_list.h"
 #include "catalog/tree_conflicts.h"
 #include "catalog/tree_diff.h"
@@ -229,6 +230,17 @@ class ChangeReviewer {
         base_.revision, head_.purge_revision, FormatAllowOption(GuardRule::kPurgedContent));
   }
 
+  StatusOr<std::vector<TreePath>> FindIncomingLinks(const IncomingLinkQuery& query) const {
+    const StatusOr<std::string> answer =
+        draft_.origin().FindIncomingLinks(EncodeIncomingLinkQuery(query));
+    if (answer.ok()) return DecodeLinkPaths(*answer);
+    if (!absl::IsInvalidArgument(answer.status())) return answer.status();
+    LogWarning(
+        "only the top of the tree was searched for symlinks to the removed paths; upgrade the "
+        "origin");
+    return std::vector<TreePath>();
+  }
+
   // The error names every violated rule, so that one more attempt is enough.
   Status CheckRules(const TreeChange& change, const LossGuardOptions& guard) const {
     GuardRuleSet violated_rules;
@@ -240,8 +252,10 @@ class ChangeReviewer {
       if (violated_rules != known_rules) violations.push_back(std::move(loss));
     }
     if (!guard.Allows(GuardRule::kBrokenSymlink)) {
-      ZENITH_ASSIGN_OR_RETURN(const auto broken_link,
-                              FindBrokenLink(change, operations_, LinkSearch::kWholeChange));
+      ZENITH_ASSIGN_OR_RETURN(
+          const auto broken_link,
+          FindBrokenLink(change, operations_, LinkSearch::kWholeChange,
+                         std::bind_front(&ChangeReviewer::FindIncomingLinks, this)));
       if (broken_link) {
         violated_rules.AddRule(GuardRule::kBrokenSymlink);
         violations.push_back(fmt::format(

@@ -43,6 +43,9 @@ class FakeOrigin : public OriginClient {
   StatusOr<std::string> Purge(std::string_view /*request*/) override {
     return UnimplementedError("FakeOrigin purges nothing");
   }
+  StatusOr<std::string> FindIncomingLinks(std::string_view /*query*/) override {
+    return InvalidArgumentError("the fake origin has no index of symlinks");
+  }
   StatusOr<uint64_t> FetchHeadAgeMilliseconds() override { return 0; }
   StatusOr<DeleteTracesReply> DeleteTraces(const DeleteTracesMessage& /*message*/) override {
     return UnimplementedError("FakeOrigin deletes no traces");
