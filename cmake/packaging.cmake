@@ -30,7 +30,8 @@ install(CODE [[
 # mount(8) looks for this name when it takes the type from the mount table, as in a remount.
 install(PROGRAMS packaging/mount.zenith DESTINATION sbin RENAME mount.fuse.zenith)
 install(PROGRAMS packaging/configure-updatedb DESTINATION libexec/zenith)
-install(FILES packaging/schedulers/htcondor.conf DESTINATION libexec/zenith)
+install(FILES packaging/schedulers/htcondor.conf packaging/schedulers/htcondor-starter.conf
+        DESTINATION libexec/zenith)
 
 if(ZENITH_GLIBC_SYSROOT)
   include(${CMAKE_CURRENT_LIST_DIR}/cpack.cmake)

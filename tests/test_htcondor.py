@@ -246,6 +246,24 @@ def test_job_starts_although_its_own_input_has_replaced_a_transferred_file(node)
         assert outputs[name].startswith("wrapped own zenith: warning: the copy of"), name
 
 
+def test_job_does_not_start_with_a_file_that_the_newest_revision_has_added(node):
+    node.cluster.publish({"file": "one\n", "site": None, "added": "added\n"}, "/app")
+    outputs = run_transfer_jobs(node, {
+        "added": "transfer_input_files=/mnt/sw/app/\narguments=added",
+    }, starter_revision=1)
+    assert "has transferred /mnt/sw/app/added from another revision" in outputs["added"]
+
+
+def test_job_with_another_writer_does_not_start_with_a_file_of_the_newest_revision(node):
+    node.run("mkdir own; touch own/other")
+    inputs = "arguments=file\ntransfer_input_files=/mnt/sw/release/data/file"
+    outputs = run_transfer_jobs(node, {
+        "directory": f"{inputs}, own/", "pre_command": f'{inputs}\n+PreCmd="/bin/true"',
+    }, starter_revision=2)
+    for name, output in outputs.items():
+        assert output.startswith("zenith: cannot pin the job: HTCondor has transferred"), name
+
+
 def test_job_does_not_start_with_spooled_files_of_another_revision(node):
     jobs = {"spooled": TRANSFERS_OF_CHANGED_FILES["executable"]}
     outputs = run_transfer_jobs(node, jobs, starter_revision=2, submit_options="-spool")
@@ -285,6 +303,47 @@ def test_parallel_job_with_a_post_command_is_refused_at_submission(node):
     assert node.run("condor_q -allusers -autoformat PostCmd") == "undefined"
     submit_job("vanilla", post_command + "queue\n")
     submit_job("vanilla", "queue\n" + post_command + "queue\n")
+
+
+def test_worker_starts_no_parallel_job_with_a_post_command(node):
+    node.write_script("job", "true")
+    node.write_script("post", "touch /mnt/shared/post.out")
+    # As on a submit node without the package. The site replaces START.
+    settings = "SUBMIT_REQUIREMENT_NAMES =\nSTART = TARGET.Cmd =!= undefined\n"
+    start_htcondor(node, PARALLEL_CONFIGURATION + settings + "STARTER = /usr/sbin/condor_starter")
+    wait_until(lambda: node.run("condor_status -autoformat State") == "Unclaimed Unclaimed")
+    (node.shared_directory / "job.submit").write_text(
+        'executable=job\n+PostCmd="/mnt/shared/post"\nmachine_count=2\nqueue\n')
+    node.run("$AS_USER condor_submit universe=parallel job.submit")
+    assert "2 reject your job" in node.run("condor_q -analyze 1.0")
+    node.run("$AS_USER condor_submit universe=vanilla log=job.log job.submit; condor_wait job.log")
+    assert (node.shared_directory / "post.out").exists()
+    assert node.run("condor_q 1 -autoformat JobStatus NumJobStarts") == "1 0"  # Idle.
+
+
+@pytest.mark.parametrize("command", [
+    "/usr/sbin/condor_starter", "/usr/libexec/zenith/htcondor-starter",
+], ids=["own", "nested"])
+def test_job_is_pinned_and_keeps_a_later_startd_starter(node, command):
+    node.write_script("job", "ls /mnt/sw/.zenith")
+    node.write_script("starter", f"""
+        [ "$1" = -classad ] || touch /mnt/shared/started
+        exec {command} "$@"
+    """)
+    start_htcondor(node, "STARTD.STARTER = /mnt/shared/starter\n")
+    node.run("$AS_USER condor_submit executable=job output=job.out log=job.log /dev/null -queue 1")
+    assert node.run("condor_wait job.log >/dev/null; cat job.out") == "wrapped revision"
+    assert (node.shared_directory / "started").exists()
+
+
+@pytest.mark.parametrize("value", ["", '/bin/echo X="1" |'], ids=["none", "command"])
+def test_package_keeps_the_site_s_local_configuration(node, value):
+    (node.shared_directory / "setting").write_text(f"LOCAL_CONFIG_FILE = {value}\n")
+    node.run("cat setting >>/etc/condor/condor_config")
+    query = "CONDOR_IDS=1.1 condor_config_val"
+    assert node.run(f"{query} -subsystem STARTD STARTER") == "/usr/libexec/zenith/htcondor-starter"
+    if value:
+        assert node.run(f"{query} -subsystem STARTD X LOCAL_CONFIG_FILE") == f'"1" {value}'
 
 
 def test_job_s_libraries_and_locale_do_not_reach_the_wrapper(node):

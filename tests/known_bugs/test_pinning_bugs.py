@@ -4,12 +4,10 @@ import os
 
 import pytest
 
+from harness import wait_until
 from test_automount_pinning import assert_entry_survives_restart
 from test_htcondor import (  # noqa: F401
-    PARALLEL_CONFIGURATION,
     node,
-    run_parallel_job,
-    run_transfer_jobs,
     start_htcondor,
 )
 from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
@@ -46,30 +44,27 @@ def test_step_that_srun_refuses_releases_its_resources(nodes):  # noqa: F811
     assert "true" not in login.run("$AS_USER salloc --quiet -N2 ./job")
 
 
-def test_htcondor_job_is_pinned_with_a_later_startd_starter(node):  # noqa: F811
+def test_htcondor_job_is_pinned_if_the_local_configuration_is_a_command(node):  # noqa: F811
     node.write_script("job", "ls /mnt/sw/.zenith")
+    node.run("echo 'LOCAL_CONFIG_FILE = /bin/cat /etc/condor/condor_config.local |' "
+             ">>/etc/condor/condor_config")
     start_htcondor(node, "STARTD.STARTER = /usr/sbin/condor_starter\n")
     node.run("$AS_USER condor_submit executable=job output=job.out log=job.log /dev/null -queue 1")
     assert node.run("condor_wait job.log >/dev/null; cat job.out") == "wrapped revision"
 
 
-def test_htcondor_job_gets_no_file_that_a_later_revision_has_added(node):  # noqa: F811
-    node.cluster.publish({"file": "one\n", "site": None, "added": "added\n"}, "/app")
-    jobs = {"content": "transfer_input_files=/mnt/sw/app/\narguments=added"}
-    output = run_transfer_jobs(node, jobs, starter_revision=1)["content"]
-    assert output != "wrapped added"
+def test_htcondor_job_gets_no_file_that_its_revision_has_removed(node):  # noqa: F811
+    def publish_files(files):
+        tree = {"file": "one\n", "site": None, **files}
+        node.wait_for_revision(node.cluster.publish(tree, "app")["revision"])
 
-
-def test_post_command_of_a_parallel_job_reads_the_revision_of_node_0(node):  # noqa: F811
-    node.write_script("job", "true")
-    node.write_script("post", "cat /mnt/sw/app/file >>/mnt/shared/post.out")
-    # As on a submit node without the package.
-    settings = PARALLEL_CONFIGURATION + "SUBMIT_REQUIREMENT_NAMES =\n"
-    run_parallel_job(node, '+PostCmd="/mnt/shared/post"\nmachine_count=2\nqueue', settings)
-    assert node.run("cat post.out") in ("one one", "two two")
-
-
-def test_htcondor_job_with_an_own_directory_gets_no_file_of_another_revision(node):  # noqa: F811
-    node.run("mkdir own; touch own/other")
-    jobs = {"own": "transfer_input_files=/mnt/sw/release/data/file, own/\narguments=file"}
-    assert "new" not in run_transfer_jobs(node, jobs, starter_revision=2)["own"].split()
+    publish_files({"removed": "old\n"})
+    node.write_script("job", "cat removed")
+    start_htcondor(node)
+    node.run("$AS_USER condor_submit -spool executable=job output=job.out requirements=Absent "
+             "should_transfer_files=yes transfer_input_files=/mnt/sw/app/ /dev/null -queue 1")
+    publish_files({})
+    node.run("$AS_USER condor_qedit 1 Requirements true")
+    wait_until(lambda: node.run("condor_q -allusers -autoformat JobStatus") == "4")
+    node.run("$AS_USER condor_transfer_data -all")
+    assert node.run("cat job.out") != "wrapped old"
