@@ -252,6 +252,26 @@ def test_short_start_fragment_of_an_expired_file_is_purged(cluster, tmp_path, bl
     assert kept_files.items() <= read_files(cluster.start_mount().path / "app").items()
 
 
+def test_start_pack_has_no_fragment_that_is_too_short_to_be_purged(cluster, tmp_path):
+    origin = cluster.start_origin()
+    generator, page_offset = random.Random(9), 2 << 20
+    token = bytes(generator.randrange(1, 256) for _ in range(12))
+    # The token begins a chunk, and ends the traced page.
+    program = (generator.randbytes(300_000).ljust(page_offset + 4096 - len(token), b"\0")
+               + token + generator.randbytes(600_000))
+    kept_files = {"library": generator.randbytes(50_000), "data": generator.randbytes(2 << 20)}
+    profile = (f"zenith-profile 1\n0 50000 50000 library\n"
+               f"{page_offset} 4096 {len(program)} program\n")
+    source = write_tree(tmp_path / "release",
+                        {**kept_files, "program": program, ".zenith-profiles/job": profile})
+    cluster.publish(source, "app")
+    cluster.run_publisher_command("rm", "app/program")
+    cluster.run_publisher_command("gc", "--keep=0")
+    assert list_copies(origin.directory, token)
+    purge(cluster, "--content", source / "program")
+    assert_no_copies([origin], token)
+
+
 def test_repeated_purge_keeps_the_relocations_of_the_first(cluster, tmp_path):
     origin, source, pack = publish_secret(cluster, tmp_path)
     content = pack.read_bytes()

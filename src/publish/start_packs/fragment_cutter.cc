@@ -10,6 +10,9 @@ namespace {
 
 using namespace publish_tuning;
 
+// A purge finds no shorter part of a piece in a pack that no revision of the file uses any more.
+constexpr uint32_t kMinPartBytes = 16;
+
 struct TracedPiece {
   Fragment whole;
   std::vector<Fragment> parts;
@@ -90,7 +93,10 @@ std::vector<Fragment> CutFragments(const MappedTraces& traces, std::span<TracedF
     }
     // A wrongly predicted page would be fetched on top of its ordinary block.
     const bool is_approximate = (whole.traces & ~traces.histories[path_index].scaled_traces) == 0;
-    if (is_approximate || whole.file->item.entry.size <= options.start_packs.whole_file_bytes ||
+    const bool has_short_part =
+        std::ranges::any_of(parts, [](const Fragment& part) { return part.size < kMinPartBytes; });
+    if (is_approximate || has_short_part ||
+        whole.file->item.entry.size <= options.start_packs.whole_file_bytes ||
         fetched_bytes >= kDenseFraction * GetFetchedBytes(whole)) {
       fragments.push_back(whole);
       total_budget_bytes -= whole.size;
