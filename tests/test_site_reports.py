@@ -312,6 +312,27 @@ def test_usage_has_reads_that_the_page_cache_answers(cluster):
     assert mount.get_metric('zenith_mount_requests_total{operation="read"}') == read_count
 
 
+def read_through_overlay(lower_directory, target, command):
+    """Runs `command` in an overlay, as in a container whose image is `lower_directory`."""
+    script = f"""mount -t tmpfs tmpfs {target}; mkdir {target}/empty {target}/root
+        mount -t overlay overlay -o lowerdir={lower_directory}:{target}/empty {target}/root
+        cd {target}/root; {command}"""
+    subprocess.run(["unshare", "--mount", "sh", "-ec", script], check=True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root to mount an overlay")
+def test_usage_has_the_lower_directory_of_an_overlay(cluster, tmp_path):
+    cluster.start_origin()
+    publish_releases(cluster, 2)
+    start_site(cluster, "site")
+    mount = cluster.start_mount("--no-prefetch")
+    os.statvfs(mount.path / "app")
+    (tmp_path / "overlay").mkdir()
+    # Before Linux 6.5, a read of cached files leaves no more evidence than this.
+    read_through_overlay(mount.path / "app/v1", tmp_path / "overlay", "true")
+    wait_for_unused(cluster, ["/app/v2"])
+
+
 def test_reports_survive_restarts_and_refill_a_recovered_origin(cluster):
     replicas = start_group(cluster, 2)
     publish_releases(cluster, 2)

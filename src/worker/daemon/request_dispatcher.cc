@@ -314,6 +314,11 @@ Status RequestDispatcher::GetAttributes(const Request& request, const Node& node
 Status RequestDispatcher::GetFileSystemStatistics(const Request& request, const Node& node,
                                                   RequestContext& call) {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, context_.GetTreeView(node, call).FindEntry(""));
+  // Each mount of an overlay sends this request for its lower directories. Before Linux 6.5, its
+  // reads of cached files cause no inotify event.
+  if (node.kind == NodeKind::kDirectory && !node.path.empty() && !IsReservedPath(node.path) &&
+      !IsOwnRequest(request))
+    context_.jobs().RecordUse(GetUsageKey(node.path + "/file"), GetUnixSeconds());
   const SubtreeCounts counts = GetSubtreeCounts(*root);
   fuse_statfs_out reply = {};
   // df hides a file system that has no blocks.
