@@ -10,7 +10,8 @@ from harness.fault_relay import FaultRelay
 from harness.replication import EXIT_UNCONFIRMED, start_group
 from harness.repositories import destroy_disk
 from harness.trees import write_tree
-from test_exec import LIST_PROCESSES, find_caller_pid, make_exec, node  # noqa: F401
+from test_exec import LIST_PROCESSES, USER, find_caller_pid, make_exec, node  # noqa: F401
+from test_job_starts import READ, move_tag_to_new_revision, run_script
 from test_site_reports import get_usage, start_site
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
@@ -101,3 +102,14 @@ def test_job_starts_beside_an_unrelated_overlay_with_a_dead_layer(start_worker_n
         zenith run --all -- cat /mnt/sw/app/file 2>&1 || :
     """)
     assert output == "one"
+
+
+def test_user_s_mount_on_a_renamed_host_without_local_state_does_not_go_back(
+        cluster, node):  # noqa: F811
+    move_tag_to_new_revision(cluster)
+    job = (f"{USER} zenith exec {cluster.origin.url} --trust root.pub --tag stable --at /mnt/sw "
+           f"--cache /tmp/cache -- {READ}")
+    assert node.run(f"mount -t tmpfs tmpfs /tmp; {job}") == "second release"
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    script = f"hostname renamed; rm -r /tmp/cache; mount -t tmpfs tmpfs /var/tmp; {job}"
+    assert "would go back to 1" in run_script(node, script)
