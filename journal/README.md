@@ -9,7 +9,7 @@ An entry describes the code and the figures of its time, and names at its top an
 |---|---|
 | Background | [Related systems](related-systems.md), [benchmark method](benchmark-method.md), [the baseline 47c292e](baseline.md), [measurements of the first release](first-release-measurements.md), [CernVM-FS's file bundles](file-bundles.md) |
 | Format | [Object layout](object-layout.md), [catalog format](catalog-format.md), [start packs](start-packs.md), [hard links, attributes and version 2](links-and-attributes.md), [deltas](deltas.md), [compaction](compaction.md) |
-| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [attribute lookups](attribute-lookups.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [tags, links, mtimes and restores](commit-rules.md), [transactions](transactions.md), [purging a file](purge.md), [tags that expire](tag-lifetimes.md), [images and archives](images-and-archives.md), [named guard rules](guard-rules.md), [the ages of `expire`](expiry-ages.md), [importing from CernVM-FS](cvmfs-import.md), [what an import records](import-records.md) |
+| Publishing | [Pipeline](publish-pipeline.md), [protocol](publish-protocol.md), [deduplication](deduplication.md), [its index](deduplication-index.md), [verification at the origin](origin-verification.md), [attribute lookups](attribute-lookups.md), [command latency](command-latency.md), [refusing mistakes](publish-guards.md), [an index of symlinks](link-index.md), [tags, links, mtimes and restores](commit-rules.md), [transactions](transactions.md), [purging a file](purge.md), [tags that expire](tag-lifetimes.md), [images and archives](images-and-archives.md), [named guard rules](guard-rules.md), [the ages of `expire`](expiry-ages.md), [importing from CernVM-FS](cvmfs-import.md), [what an import records](import-records.md) |
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md), [one state machine](replication-state-machine.md), [copies during an upload](upload-copies.md), [a clean stop](clean-stop.md), [the standby](standby-origin.md), [the origin at scale](origin-at-scale.md) |
 | Sites | [Hit path](proxy-hit-path.md), [partial packs](partial-packs.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [reports](site-reports.md), [peer exchange](peer-exchange.md), [peer sets](peer-sets.md), [block claims](block-claims.md), [siblings](siblings.md), [spreading over replicas](replica-balancing.md), [early ranges](early-ranges.md), [tiny objects](tiny-objects.md) |
 | Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [backup proxies and published replicas](changing-sources.md), [slow and faulty sources](failure-model.md), [one verifier and one state machine](fetch-state-machine.md), [new mounts](new-mounts.md), [freshness and health](freshness.md), [retries of an unhealthy mount](read-health-retries.md), [miss latency](miss-latency.md) |

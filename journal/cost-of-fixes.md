@@ -66,3 +66,9 @@ These costs follow from the code, and were not timed unless a figure is given.
 | [A set-ID bit in a rebase](bugs/rebase-drops-set-id-bit.md) | A refusal if another publish has added the bit to a file that the transaction wrote in place |
 | [A purged file in an import](bugs/import-republishes-purged-file.md) | After any purge, new files are hashed twice, and chunked ones of over 224 MiB are downloaded twice |
 | [Pilots and a withdrawn revision](bugs/outage-blocks-pilot-on-unused-withdrawal.md) | One lookup in cached catalogs at a start that inherits a record |
+| [Distant symlinks](link-index.md) | With 915 million entries, a removal takes 0.35 s instead of 0.16 s, and the origin 420 MB more. The first after its start takes 506 CPU seconds. One new request type. |
+| [A later `STARTD.STARTER`](bugs/htcondor-startd-starter-bypasses-pinning.md) | One more `condor_config_val` for each job |
+| [A `PostCmd`](bugs/N4465-post-command-reads-other-revision.md) | From a submit node without the package, such a parallel job stays idle, and blocks that node's later parallel jobs |
+| [Transferred files](bugs/htcondor-transferred-executable-mixes-revisions.md) | One `zenith run` for each transferred `directory/` of a mount, and for each ambiguous copy |
+| [Short start fragments](bugs/purge-misses-short-start-fragment.md#fragments-of-under-16-bytes) | A whole chunk in the start pack in place of under 16 bytes |
+| [Overlays in `usage`](bugs/usage-misses-overlay.md) | `df` of a release counts as its use |

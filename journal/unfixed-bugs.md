@@ -19,13 +19,14 @@ Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures
 |---|---|
 | Unsigned confirmations, a redirected new replica, reused revision numbers, a decayed pack, forged statuses and heartbeats, no review after a takeover | [Designs only](remaining-trust-in-servers.md). Nothing was built, so none has had a real attempt. |
 | A proxy without `--trust` follows anybody's purge; an unsigned `gc` report | Not attempted. A forged purge revision now also persists in the cache's `purge-revisions`. |
-| A symlink beyond the top million entries | Four designs, none built. It needs an index of the links. |
+| A symlink beyond the top million entries that passes another distant one | [The index](link-index.md) covers all others. |
 | A stale link count | It needs a new format. |
-| HTCondor's `PostCmd`, a later `STARTD.STARTER`, and three kinds of transferred files | Attempts failed; their bug files have them. |
-| Very short pieces of a purged file in expired packs | Fixed in part. |
+| HTCondor's `PostCmd` and `STARTD.STARTER` if the local configuration is a command; transferred files of a revision that the worker lacks or has passed | Fixed in part; their bug files have the attempts. |
+| Very short pieces of a purged file in expired packs | [New start packs have none](bugs/purge-misses-short-start-fragment.md#fragments-of-under-16-bytes). |
 | A new release with an old mtime in `usage --unused`, after `gc` | [Fixed in part](bugs/usage-lists-new-release.md). |
 | A purged file on the origin in two runs of a rolling upgrade | Three causes of that symptom are fixed. None is proven to be the one. |
-| Warm reads through overlayfs before Linux 6.5 | Not reproduced, for lack of such a kernel outside emulation. |
+| Warm reads through a long-lived overlay before Linux 6.5 | [Its mount counts as a use](bugs/usage-misses-overlay.md). |
+| A renamed machine without its cache and `/var/tmp` | [It equals a new container](bugs/N602-shared-home-blocks-offline-mount.md#why-the-rest-has-no-fix). |
 
 The rows that the known issues mark with † have no test. Neither have the slow vote after a replica's crash, `ENOMEM` and `ESTALE` around a switch, and a cached file
 after 256 later publishes, which five attempts did not reproduce.

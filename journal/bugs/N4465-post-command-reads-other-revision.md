@@ -32,10 +32,12 @@ Three ways to enforce it on the worker were built and tried with HTCondor 23.9:
 ## Cost
 
 Submit nodes need the package. A `PostCmd` that reads no mount is refused too. The requirement applies only at submission, and a
-model's review added a `PostCmd` with `condor_qedit`. The attribute is now immutable, for jobs of every universe. A submit node without the
-package stays open: a worker's `START` could reject such jobs, but they would then stay idle without a message, and sites replace `START`.
+model's review added a `PostCmd` with `condor_qedit`. The attribute is now immutable, for jobs of every universe.
+
+For a submit node without the package, the workers now use the first attempt after all, since an idle job is better than a wrong one. The startd
+[reads that `START` last](htcondor-startd-starter-bypasses-pinning.md), so it survives a site's own. Such a job has no message but that of `condor_q -analyze`, and blocks its
+submit node's later parallel jobs. `/etc/zenith/no-job-pinning` does not lift the rule, and `SLOT_TYPE_N_START` replaces it.
 
 ## Tests
 
-`test_parallel_job_with_a_post_command_is_refused_at_submission`. The open case is
-`test_post_command_of_a_parallel_job_reads_the_revision_of_node_0` in tests/known_bugs.
+`test_parallel_job_with_a_post_command_is_refused_at_submission` and `test_worker_starts_no_parallel_job_with_a_post_command`.

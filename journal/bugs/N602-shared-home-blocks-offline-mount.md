@@ -33,6 +33,12 @@ A file in `/var/tmp/.zenith-mount-UID`, which is local, has the machine's last f
 Another user's mount has no record if its machine is renamed and loses both the cache and `/var/tmp` before the next mount. Nothing then tells it from a
 new machine. Machines must not share root's directory or `/var/tmp`.
 
+## Why the rest has no fix
+
+The hardware addresses of the network devices are readable, stable and mostly unique, so they could name the list. But a new container on the same machine, with the same home directory, has
+the same addresses, a new host name, an empty cache and an empty `/var/tmp`. That is the renamed machine's exact state. A rule that refuses one refuses the other, and one
+`tag --move-back` would then stop the pilots in all such containers. This was not built. `test_user_s_mount_on_a_renamed_host_without_local_state_does_not_go_back` is expected to fail.
+
 ## Tests
 
 None covers the shared directory. The test of the failed attempt was replaced in N1101.

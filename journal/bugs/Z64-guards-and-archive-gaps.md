@@ -26,18 +26,8 @@ also after a transaction or a replacement has removed an entry. It runs in the p
 A copy or rollback did not look into a release, since its cost must not grow with one. It now compares up to 256 differing entries, which is exact
 for a hotfix. Beyond that, the names of the release and of the symlinks to it in the directories above count as removed, and the search skips the release.
 
-The guard still misses a link beyond the million entries. After a rollback of a large difference, it misses one that enters the release only through
-another distant link.
-
-## Failed attempts
-
-These designs for the bound were examined, and not built:
-
-- A refusal when the search is cut short. Every removal in a tree of over a million entries would need `--allow`, which lifts the whole guard.
-- A search without a bound. At the rate below, a tree of a billion entries takes minutes per removal on loopback, and downloads all catalogs.
-- Skipping subtrees without symlinks. A shard counts only entries and bytes, and nearly every release has symlinks.
-- An index of the links that leave their release. It needs a new stored structure, one full walk to build it, and an origin that maintains it in
-  every commit; a commit by an origin of 0.5.0 outdates it. This is the complete fix.
+Beyond the million entries, the publisher asks [an index at the origin](../link-index.md), whose entry has the other designs. It misses a link that enters
+the changed path only through another distant link.
 
 ## Cost
 
@@ -52,4 +42,5 @@ catalogs, its dry run took 31 to 32 ms and 17 requests, instead of 14 to 18 ms a
 `test_package_beside_standard_directories_is_not_taken_for_a_release` in `tests/test_publish_guards.py`;
 `test_second_lzma_stream_is_not_dropped` and `test_global_pax_header_applies_to_members_without_own_records` in `tests/test_publish_tar.py`.
 `test_rollback_or_copy_without_the_target_of_a_distant_link_is_refused` in `tests/test_link_guard.py`.
-`test_link_beyond_a_million_entries_is_protected` in `tests/known_bugs/test_publish_bugs.py` shows the missed case.
+`test_link_beyond_a_million_entries_is_protected` in the same file.
+`test_link_through_another_distant_link_is_protected` in `tests/known_bugs/test_publish_bugs.py` shows the missed case.

@@ -18,11 +18,16 @@ A job ran the access point's version of `/sw/app/run` on its worker's revision. 
 Every job now passes through `htcondor-input-check`. It compares each transferred path that is in a Zenith mount on the worker with the
 job's revision, and ends the job with the remedy if one differs. Streamed input is opened in the job's revision. Rejected by reasoning: a
 submit transform, because the access point need not have the package, and overwriting the copies, because HTCondor returns changed files as
-output. With `directory/`, a file that only the access point's revision has is not noticed.
+output.
+
+Two cases are ambiguous: a name that the job's revision lacks in a transferred `directory/`, and a differing copy that a `PreCmd` or the job's own directory may have written. The
+check refuses them if the copy equals that of the worker's newest revision, which costs one `zenith run` for each. It misses an access point with any other revision. The
+worker has no list of the transferred files: with HTCondor 23.9, `.job.ad` is written before the transfer, and has no count of them. Refusing every unknown name would
+also refuse the files of hooks and of `MOUNT_UNDER_SCRATCH`.
 
 ## Tests
 
-The four tests with `run_transfer_jobs` in `tests/test_htcondor.py`.
+The tests with `run_transfer_jobs` in `tests/test_htcondor.py`. `test_htcondor_job_gets_no_file_that_its_revision_has_removed` is expected to fail.
 
 ## Cost
 

@@ -31,3 +31,11 @@ Together with the windows of 512 bytes, the origin's CPU time for a dry run over
 ## Tests
 
 `test_short_start_fragment_of_an_expired_file_is_purged`, and `ContentScannerTest.FindsTheFirstAndLastPageOfEachChunkOfEachSize`.
+
+## Fragments of under 16 bytes
+
+A token of 12 bytes at the start of a chunk and the end of a traced page survived a purge. The publisher now puts the whole chunk into the start pack if a part would be
+that short, which costs at most one chunk for such a page. `test_start_pack_has_no_fragment_that_is_too_short_to_be_purged` shows it.
+
+Existing start packs, and the literals of a delta, can still hold such a piece. Once their revisions have expired, nothing records which bytes of a pack were whose, and a few
+bytes of a common file format occur in most packs. A search for them would withdraw unrelated packs, so only `gc` removes those pieces.
