@@ -176,14 +176,16 @@ def test_origin_repairs_content_before_it_copies_it(cluster, upstream_relay, dam
 
 
 @pytest.mark.parametrize("command", ["cp", "rollback", "tag", "publish"])
-def test_origin_repairs_a_decayed_pack_before_it_gives_it_a_new_name(cluster, command):
-    start_group(cluster, 1)
+@pytest.mark.parametrize("role", ["origin", "replica"])
+def test_server_repairs_a_decayed_pack_before_it_gives_it_a_new_name(cluster, command, role):
+    (replica,) = start_group(cluster, 1)
+    server = replica if role == "replica" else cluster.origin
     files = {f"lib/{index}": random.Random(index).randbytes(100) for index in range(3000)}
     source = write_tree(cluster.directory / "release", files)
     cluster.publish(source, "first")
     if command != "publish":
         cluster.run_publisher_command("rm", "first")
-    decay_pack(cluster.origin, find_largest_object(cluster.origin))
+    decay_pack(server, find_largest_object(server))
     arguments = {
         "cp": ["first", "copy", "--revision=1"],
         "rollback": ["1", "--path=first"],
@@ -191,7 +193,7 @@ def test_origin_repairs_a_decayed_pack_before_it_gives_it_a_new_name(cluster, co
         "publish": [source, "--path=first"],
     }
     cluster.run_publisher_command(command, *arguments[command])
-    assert check_directory(cluster, cluster.origin)["damaged"] == 0
+    assert check_directory(cluster, server)["damaged"] == 0
 
 
 @pytest.mark.parametrize("is_manifest_newer", [False, True])

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import re
 import shutil
 import time
 import types
@@ -13,11 +14,14 @@ import pytest
 from harness import wait_until, write_tree
 from harness.cluster import Cluster
 from harness.fault_relay import FaultRelay
+from harness.keys import generate_key
 from harness.replication import EXIT_UNCONFIRMED
 from harness.repositories import find_largest_object, get_status
 from harness.siblings import link_siblings
 from harness.static_server import serve_directory
 from harness.stored_copies import list_copies
+from history.signed_format import parse_manifest
+from history.test_trust import append_signature
 from test_purge import RELEASE, SECRET, assert_no_copies, purge
 from test_purge_remnants import block_sweep, expire_secret, publish_secret
 
@@ -215,3 +219,22 @@ def test_purge_of_another_repository_with_the_same_name_is_not_reported(cluster,
                        expected_exit_code=EXIT_UNCONFIRMED)
     assert report["purge_revision"] == revision
     assert [server["purged"] for server in report["servers"][1:]] == [False, False]
+
+
+def test_proxy_without_a_trust_key_ignores_a_purge_that_no_signing_key_has_signed(cluster):
+    origin = cluster.start_origin()
+    cluster.publish(RELEASE, "app")
+    purge(cluster, "app/etc/licence")
+    genuine = origin.fetch("manifest")
+    body = re.sub(rb"(?m)^(purge-revision|revision) \d+", rb"\1 1000000",
+                  parse_manifest(genuine).signed_bytes)
+    directory = cluster.directory / "forged"
+    shutil.copytree(origin.directory / "objects", directory / "objects")
+    (directory / "manifest").write_bytes(
+        append_signature(body, generate_key(cluster, "stranger")[0]))
+    with serve_directory(directory) as url:
+        proxy = cluster.start_proxy(allowed=[url])
+        record = proxy.directory / "purge-revisions"
+        fetch_through(proxy, f"{url}manifest")
+        wait_until(lambda: record.exists() or "does not permit" in proxy.read_log())
+        assert not record.exists()

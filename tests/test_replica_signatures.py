@@ -1,5 +1,6 @@
 """An origin counts only the statuses that its replicas have signed."""
 
+import contextlib
 import hashlib
 import json
 import shutil
@@ -237,3 +238,42 @@ def test_rolling_upgrade_confirms_throughout_and_then_requires_signatures(
         restore_disk() if disk == "old" else destroy_disk(origin)
     wait_for_problem(origin.start(), UNSIGNED_PROBLEM)
     assert_publish_is_refused(cluster)
+
+
+@pytest.mark.parametrize("forged_role", ["origin", "replica"])
+def test_starting_replica_serves_no_old_manifest_after_forged_statuses(cluster, forged_role):
+    def replay_status(relay, server):
+        status = get_status(server)
+        return relay, lambda path, _, body: (
+            (200, encode_with_checksum(status, path).ljust(len(body)))
+            if path.startswith("/status") else (404, body))
+
+    ports = [find_free_port() for _ in range(3)]
+    with contextlib.ExitStack() as stack:
+        relays = [stack.enter_context(FaultRelay(port)) for port in ports[1:]]
+        origin = cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{ports[0]}", *relays])
+        upstream = stack.enter_context(FaultRelay(origin.start().port))
+        stale = cluster.start_replica(upstreams=[upstream], port=ports[0])
+        siblings = [cluster.start_replica(port=port) for port in ports[1:]]
+        wait_for_voters(cluster.replicas)
+        cluster.publish({"file": "old"}, "app")
+        forgeries = ([replay_status(upstream, origin)] if forged_role == "origin"
+                     else list(map(replay_status, relays, siblings)))
+        stale.kill()
+        revision = publish(cluster, "confirmed")
+        for relay, rewrite in forgeries:
+            relay.rewrite = rewrite
+        if forged_role == "origin":
+            # The stale replica's own epoch and one sibling's are a quorum for that status.
+            relays[0].rewrite = lambda path, code, body: (
+                code if path.startswith("/status") else 404, body)
+            relays[1].is_cut = True
+        else:
+            origin.kill()
+        stale.start()
+        wait_until(lambda: stale.get_revision() or "waiting for" in get_status(stale)["problem"],
+                   "an attempt to catch up")
+        assert stale.get_revision() in (None, revision)
+        for relay in (upstream, *relays):
+            relay.rewrite, relay.is_cut = lambda _, code, body: (code, body), False
+        stale.wait_for_revision(revision)

@@ -15,6 +15,7 @@ from harness.repositories import (
     destroy_disk, generate_release, get_status, wait_for_problem, wait_for_voters,
     wait_until_ready,
 )
+from harness.static_server import serve_directory
 from harness.stored_copies import list_copies
 
 # No delay of a test causes a takeover, until the test restarts the standby with a short timeout.
@@ -199,3 +200,24 @@ def test_invalid_options_are_refused(cluster, options, message):
                         cluster.keys / "signing.key", *options, expected_exit_code=1)
     assert message in result.stderr
     assert not directory.exists()
+
+
+def test_standby_takes_over_despite_forged_heartbeats(cluster, start_standby):
+    """The replicas' upstream is a web server, which still delivers the lost origin's manifest."""
+    ports = [find_free_port() for _ in range(3)]
+    origin = cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports])
+    with serve_directory(origin.start().directory) as url:
+        replicas = [cluster.start_replica(upstreams=[url], port=port) for port in ports]
+        standby = start_standby()
+        publish(cluster, "first")
+        epoch_id = get_status(origin)["epoch"]["id"]
+        origin.kill()
+
+        def forge_heartbeats_and_check_takeover():
+            for replica in replicas:
+                replica.fetch(f"status?heartbeat={epoch_id}")
+            return get_status(standby)["role"] == "origin"
+
+        forge_heartbeats_and_check_takeover()
+        shorten_timeout(standby)
+        wait_until(forge_heartbeats_and_check_takeover, "the takeover")

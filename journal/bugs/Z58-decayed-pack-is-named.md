@@ -20,7 +20,7 @@ within a day and since its start.
 Before it takes the commit lock, the origin also hashes the stored catalogs and packs that a change publishes, or that differ from what its path or
 tag named before. The commit then repairs a corrupt one from a replica, or is refused.
 
-Open: that search ends after 10 s and skips what was hashed within a day, and replicas do not run it. No verification can exclude decay altogether,
+Open: that search ends after 10 s and skips what was hashed within a day. [Replicas run it too](replica-confirms-decayed-pack.md). No verification can exclude decay altogether,
 since a pack can decay right after it.
 
 ## Failed attempts
@@ -33,6 +33,4 @@ See Z6. A change that names much stored content takes up to 10 s longer, as does
 
 ## Tests
 
-The tests of Z6, and `test_origin_repairs_a_decayed_pack_before_it_gives_it_a_new_name` in tests/test_damaged_content.py.
-
-Expected to fail: `test_replica_repairs_a_decayed_pack_before_it_confirms_a_tag` in tests/known_bugs/test_server_bugs.py.
+The tests of Z6, and `test_server_repairs_a_decayed_pack_before_it_gives_it_a_new_name` in tests/test_damaged_content.py.

@@ -14,6 +14,9 @@
 
 namespace zenith {
 
+inline constexpr std::string_view kUnconfirmedOriginMessage =
+    "too few replicas confirm that this origin is the current one; a standby may have replaced it";
+
 struct CommitOptions {
   OriginClientOptions client;
   std::string key_path;

@@ -175,7 +175,7 @@ Status ShowRelease(const TraceOptions& options) {
   return FlushOutput();
 }
 
-Status DeleteTraces(const DeleteOptions& options) {
+StatusOr<int> DeleteTraces(const DeleteOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const TreePath path, ParseTreePath(options.path));
   ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options.commit));
   ZENITH_ASSIGN_OR_RETURN(const auto reply, origin->DeleteTraces({path, options.digest}));
@@ -186,7 +186,11 @@ Status DeleteTraces(const DeleteOptions& options) {
   }
   ZENITH_RETURN_IF_ERROR(WriteOutput(
       fmt::format("deleted {} trace{}\n", reply.trace_count, reply.trace_count == 1 ? "" : "s")));
-  return FlushOutput();
+  ZENITH_RETURN_IF_ERROR(FlushOutput());
+  ZENITH_ASSIGN_OR_RETURN(const bool is_current, origin->ConfirmBaseRevision());
+  if (is_current) return 0;
+  fmt::print(stderr, "warning: {}, and would keep its own traces\n", kUnconfirmedOriginMessage);
+  return kExitUnconfirmed;
 }
 
 void DefineDeleteCommand(Command& command) {
@@ -206,7 +210,7 @@ void DefineDeleteCommand(Command& command) {
     if (options->deletes_all == options->digest.empty()) return OkStatus();
     return InvalidArgumentError("give either --id or --all");
   });
-  command.SetAction([options] { return DeleteTraces(*options); });
+  command.SetActionWithExitCode([options] { return DeleteTraces(*options); });
   command.AddExample("zenith profile delete http://origin:8000 /app --all --key publisher.key");
 }
 

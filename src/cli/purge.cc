@@ -149,11 +149,16 @@ StatusOr<bool> ReportServers(const PurgeOptions& options, nlohmann::json& result
     is_complete &= problem.empty();
   }
   if (!options.commit.json) fmt::print("{}", text);
-  return is_complete;
+  // After a purge, all replicas were asked, and one with a successor's later purge has a problem.
+  if (progress.purge_revision > 0 || options.HasContent()) return is_complete;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_current, origin->ConfirmBaseRevision());
+  if (!is_current) fmt::print(stderr, "zenith purge: {}\n", kUnconfirmedOriginMessage);
+  return is_current;
 }
 
 StatusOr<int> RunPurge(PurgeOptions& options) {
   const bool is_dry_run = options.commit.client.dry_run;
+  if (!options.HasContent()) options.commit.client.confirm_timeout = options.timeout;
   nlohmann::json result;
   if (options.HasContent()) {
     ZENITH_ASSIGN_OR_RETURN(const PurgeReport report, PurgeContent(options));

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "origin/pending_manifest.h"
 #include "origin/recovery_tasks.h"
 #include "origin/tuning.h"
 #include "replica/epoch_offer_message.h"
+#include "replica/epoch_witness.h"
+#include "replica/heartbeat_message.h"
 #include "replica/machine_driver.h"
 #include "replica/record_file.h"
 #include "replica/repository_service.h"
@@ -38,6 +41,20 @@ void UpdateGauges(const OriginState& state) {
              {{"replica", replica.url}})
         .Set(static_cast<double>(replica.status->revision.value_or(0)));
   }
+}
+
+// Returns the highest revision that an origin without replicas has issued on this directory since
+// the machine's boot, if the head is below it. Otherwise 0.
+uint64_t FindLostRevision(const Repository& repository) {
+  UpdateRevisionWitness(repository);
+  const uint64_t revision = ReadRevisionWitness(repository);
+  const uint64_t head_revision = repository.GetHead()->manifest.revision;
+  if (revision <= head_revision) return 0;
+  LogWarning(
+      "the directory was rolled back from revision {} to {}; skipping those numbers. Repeat the "
+      "lost key changes, purges and tag moves, as recovery.md describes",
+      revision, head_revision);
+  return revision;
 }
 
 class ReplicationImpl final : public Replication {
@@ -108,6 +125,7 @@ class ReplicationImpl final : public Replication {
     } else if (!status.ok() && !HasReplicas()) {
       RemovePendingManifest(repository_).IgnoreError();
     }
+    if (status.ok() && !HasReplicas()) UpdateRevisionWitness(repository_);
     if (status.ok()) IssueTimestamp();
     machine_.Dispatch(finished);
     if (status.ok()) service_.NotifyHeadChanged();
@@ -232,15 +250,25 @@ class ReplicationImpl final : public Replication {
                                    head.key_list.number);
   }
 
-  StatusOr<std::string> SignOffer(const EpochOffer& offer) const {
+  std::optional<PrivateKey> FindStatusKey() const {
+    const auto head = repository_.GetHead();
+    if (head == nullptr) return std::nullopt;
+    StatusOr<PrivateKey> key = FindSigningKey(*head);
+    return key.ok() ? std::optional(*std::move(key)) : std::nullopt;
+  }
+
+  StatusOr<std::string> SignOffer(EpochOffer offer) const {
+    offer.heartbeat_key = heartbeats_.public_key();
+    if (machine_.Read(replication::RequiresSignatures)) offer.replica_keys = options_.replica_keys;
     ZENITH_ASSIGN_OR_RETURN(const PrivateKey key, FindSigningKey(*repository_.GetHead()));
     return EncodeEpochOffer(offer, repository_, key);
   }
 
   StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& action) {
-    StatusRequest request{.timeout = action.timeout,
-                          .replica_keys = options_.replica_keys,
-                          .heartbeat_epoch_id = action.heartbeat_epoch_id};
+    StatusRequest request{.timeout = action.timeout, .status_keys = options_.replica_keys};
+    if (action.heartbeat_epoch_id) {
+      request.heartbeat = heartbeats_.EncodeHeartbeat(*action.heartbeat_epoch_id);
+    }
     if (action.offer) {
       ZENITH_ASSIGN_OR_RETURN(request.epoch_offer, SignOffer(*action.offer));
     }
@@ -277,6 +305,7 @@ class ReplicationImpl final : public Replication {
   const std::stop_token stop_token_ = stop_source_.get_token();
   std::stop_source request_stop_source_;  // Requests continue until the epoch is closed.
   std::atomic<bool> was_ready_ = false;
+  HeartbeatEncoder heartbeats_;
   Mutex warning_mutex_;
   std::string own_warning_ ABSL_GUARDED_BY(warning_mutex_);
 
@@ -294,7 +323,8 @@ class ReplicationImpl final : public Replication {
         machine_.Read([&](const OriginState& state) { AddStatus(state, status); });
         const MutexLock lock(warning_mutex_);
         if (status.warning.empty()) status.warning = own_warning_;
-      }};
+      },
+      std::bind_front(&ReplicationImpl::FindStatusKey, this)};
   Synchronizer synchronizer_{&repository_,
                              {.trusted_root = options_.trusted_root,
                               .own_signing_keys = ListPublicKeys(),
@@ -344,6 +374,9 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
   const replication::NodeRecord record = MigrateNodeRecord(*repository);
   ZENITH_RETURN_IF_ERROR(CheckReplicaList(config, record, repository->GetHead().get()));
   ZENITH_ASSIGN_OR_RETURN(config.failed_revision, FinishPendingCommit(*repository));
+  if (sorted_urls.empty()) {
+    config.failed_revision = std::max(config.failed_revision, FindLostRevision(*repository));
+  }
   ZENITH_ASSIGN_OR_RETURN(auto http, HttpClient::Create());
   auto result = std::make_unique<ReplicationImpl>(repository, std::move(options), std::move(http),
                                                   OriginState(std::move(config), record));

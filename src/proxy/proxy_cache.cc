@@ -26,6 +26,11 @@ std::optional<HttpBody> ProxyCache::Load(const Hash& hash) {
   return Find(hash).value_or(HttpBody::FromString(*std::move(bytes)));
 }
 
+std::optional<std::string> ProxyCache::LoadBytes(const Hash& hash) {
+  if (const std::optional<HttpBody> body = memory_.Find(hash)) return std::string(body->bytes());
+  return disk_->Get(hash);
+}
+
 HttpBody ProxyCache::Store(const Hash& hash, std::string bytes, uint64_t inventory_count) {
   HttpBody body = HttpBody::FromString(std::move(bytes));
   if (MayBePurged(hash, inventory_count)) return body;

@@ -50,6 +50,7 @@ class ProxyCache {
 
   // Reads the object and verifies it again.
   std::optional<HttpBody> Load(const Hash& hash);
+  std::optional<std::string> LoadBytes(const Hash& hash);
 
   // `bytes` must pass PartCache::IsEntryIntact. Keeps nothing if `inventory_count`, read before
   // their fetch began, is out of date. SuspectObjects must have admitted the object. Waits for the

@@ -9,6 +9,18 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kRetryDelay = std::chrono::seconds(2);
+constexpr Duration kKeyListFetchTimeout = std::chrono::seconds(1);
+constexpr Duration kKeyListPollInterval = std::chrono::milliseconds(10);
+
+// Returns the root key of the first key list, whose hash identifies the repository.
+StatusOr<PublicKey> FindFirstRootKey(const ObjectLoader& loader, const Manifest& manifest) {
+  PublicKey root;
+  ZENITH_RETURN_IF_ERROR(VisitKeyLists(loader, manifest.key_list, [&](const KeyList& list) {
+    root = list.root_key;
+    return true;
+  }));
+  return root;
+}
 
 }  // namespace
 
@@ -27,9 +39,26 @@ Status PurgeFollower::ApplyManifest(const std::string& upstream_url,
   if (const MutexLock lock(mutex_); manifest.purge_list == completed_purges_[upstream_url].list)
     return OkStatus();
   const ObjectLoader loader = resolver_.MakeLoader(upstream_url, stop_token);
+  const ObjectLoader load_key_list = [&](const ObjectRef& object) -> StatusOr<std::string> {
+    if (std::optional<std::string> bytes = key_lists_.Find(object)) return *std::move(bytes);
+    // The proxy fetches the key list of each new manifest anyway.
+    const MonotonicTime deadline = GetMonotonicTime() + kKeyListFetchTimeout;
+    while (object == manifest.key_list && !cache_.Contains(object.hash) &&
+           GetMonotonicTime() < deadline && SleepUnlessStopped(kKeyListPollInterval, stop_token)) {
+    }
+    const std::optional<std::string> cached = cache_.LoadBytes(object.hash);
+    ZENITH_ASSIGN_OR_RETURN(std::string bytes, cached ? *cached : loader(object));
+    ZENITH_RETURN_IF_ERROR(VerifyObject(object, bytes));
+    key_lists_.Insert(object, bytes, bytes.size());
+    return bytes;
+  };
+  std::vector<PublicKey> roots = trusted_roots_;
+  if (roots.empty()) {
+    ZENITH_ASSIGN_OR_RETURN(roots.emplace_back(), FindFirstRootKey(load_key_list, manifest));
+  }
   Status trust;
-  for (const PublicKey& root : trusted_roots_) {
-    trust = VerifyManifest(manifest_text, root, nullptr, loader).status();
+  for (const PublicKey& root : roots) {
+    trust = VerifyManifest(manifest_text, root, nullptr, load_key_list).status();
     if (!absl::IsUnauthenticated(trust)) break;
   }
   ZENITH_RETURN_IF_ERROR(trust);

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/lru_cache.h"
 #include "base/mutex.h"
 #include "catalog/tree_reader.h"
 #include "proxy/proxy.h"
@@ -14,8 +15,9 @@
 
 namespace zenith {
 
-// With ProxyOptions::trusted_roots, only a manifest under one of them counts. Without any, the
-// signer is not checked. A list decides only what is cached, so a forged one causes no wrong read.
+// With ProxyOptions::trusted_roots, only a manifest under one of them counts. Without any, it
+// must verify under its repository's first root key, so nobody can purge in the name of another
+// repository. A list decides only what is cached, so a stranger's causes no wrong read.
 //
 // Each inventory is applied once, to the whole cache: an entry does not record its repository.
 // SuspectObjects covers what an upstream delivers afterwards. Thread-safe.
@@ -46,6 +48,7 @@ class PurgeFollower {
 
  private:
   static constexpr uint64_t kCatalogCacheBytes = 16 * kMiB;
+  static constexpr uint64_t kKeyListCacheBytes = 16 * kMiB;
 
   struct AppliedList {
     uint64_t revision = 0;  // Of the manifest.
@@ -72,6 +75,7 @@ class PurgeFollower {
   // Successive purge lists share most catalogs, each of which costs a round trip.
   const std::shared_ptr<CatalogCache> catalog_cache_ =
       std::make_shared<CatalogCache>(kCatalogCacheBytes);
+  LruCache<ObjectRef, std::string> key_lists_{kKeyListCacheBytes};
   // Only the latest list of a repository counts, because a pack may be published again.
   std::map<Hash, AppliedList> lists_by_repository_;
   std::set<std::string> unfinished_inventory_ids_;

@@ -124,6 +124,8 @@ StatusOr<std::string> EncodeEpochOffer(const EpochOffer& offer, Repository& repo
   payload["admitted_instance"] = offer.admitted_instance;
   if (!offer.replica_names.empty()) payload["replica_names"] = offer.replica_names;
   if (!offer.origin_url.empty()) payload["origin_url"] = offer.origin_url;
+  if (offer.heartbeat_key) payload["heartbeat_key"] = offer.heartbeat_key->ToHex();
+  AddReplicaKeys(offer.replica_keys, payload);
   payload["manifest"] = head->text;
   AddRepositoryIdentity(head->identity, payload);
   ZENITH_ASSIGN_OR_RETURN(payload["key_lists"],
@@ -150,6 +152,11 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
     if (!offer.repository) offer.repository = RepositoryIdentity{manifest.repository_name};
     offer.admitted_instance = payload.at("admitted_instance").get<std::string>();
     offer.replica_names = payload.value("replica_names", ReplicaNames());
+    ZENITH_ASSIGN_OR_RETURN(offer.replica_keys, DecodeReplicaKeys(payload));
+    if (payload.contains("heartbeat_key")) {
+      ZENITH_ASSIGN_OR_RETURN(offer.heartbeat_key,
+                              PublicKey::FromHex(payload.at("heartbeat_key").get<std::string>()));
+    }
     if (payload.contains("origin_url")) {
       ZENITH_ASSIGN_OR_RETURN(offer.origin_url,
                               NormalizeUrl(payload.at("origin_url").get<std::string>()));

@@ -1,7 +1,9 @@
 // A copy of a replica's epoch in shared memory, which no snapshot of its disk includes. It shows
 // that a restarted process has found the record that the previous one left. A reboot erases it.
+// An origin without replicas keeps its highest revision in the same way.
 #pragma once
 
+#include "replica/repository.h"
 #include "replication/node_record.h"
 
 namespace zenith {
@@ -11,5 +13,10 @@ namespace zenith {
 void UpdateEpochWitness(const replication::NodeRecord& record);
 
 bool HasEpochWitness(const replication::NodeRecord& record);
+
+// These two need a head. The first raises the witness of the directory to the head's revision.
+void UpdateRevisionWitness(const Repository& repository);
+// Returns 0 if there is no witness.
+uint64_t ReadRevisionWitness(const Repository& repository);
 
 }  // namespace zenith

@@ -10,8 +10,10 @@
 #include "base/process.h"
 #include "grid/site_relay.h"
 #include "replica/copy_service.h"
+#include "replica/decay_detector.h"
 #include "replica/epoch_offer_message.h"
 #include "replica/garbage_collector.h"
+#include "replica/heartbeat_message.h"
 #include "replica/machine_driver.h"
 #include "replica/replica_collector.h"
 #include "replica/repository_service.h"
@@ -140,10 +142,7 @@ class ReplicaServerImpl final : public ReplicaServer {
   }
 
   void HandleRequest(HttpRequest request, HttpResponder responder) {
-    if (const auto epoch_id =
-            ParseUint64(request.GetQueryParameter(kHeartbeatParameter).value_or(""))) {
-      machine_.Dispatch(replication::HeartbeatReceived{*epoch_id});
-    }
+    if (const auto heartbeat = DecodeHeartbeat(request)) machine_.Dispatch(*heartbeat);
     if (traces_.TryHandleRequest(request, responder)) return;
     if (IsSitesUrlPath(request.path)) {
       return site_relay_.ForwardRequest(request, request.path, follower_.GetProgress().origin_url,
@@ -292,6 +291,10 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   // Adopting `manifest` confirms it, so this ignores only objects that are still lost as of it.
   Status RepairBeforeAdoption(const Manifest& manifest) {
+    const bool may_confirm = machine_.Read([](const ReplicaState& state) {
+      return state.core.record.role != replication::Role::kMirror;
+    });
+    if (may_confirm) MarkDecayedObjects(*repository_, manifest);
     ZENITH_RETURN_IF_ERROR(RepairObjects(manifest));
     const ObjectStore& objects = repository_->objects();
     absl::flat_hash_set<Hash> lost_hashes;
@@ -343,9 +346,29 @@ class ReplicaServerImpl final : public ReplicaServer {
     }
   }
 
-  StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& request) {
-    return synchronizer_.FetchOwnNodeStatus(*http_, request.url, {.timeout = request.timeout},
-                                            stop_token_);
+  // Returns the keys of which one must sign each status, or none if no signature is required.
+  std::vector<PublicKey> ListStatusKeys() const {
+    std::vector<PublicKey> keys = machine_.Read([](const ReplicaState& state) {
+      const replication::NodeRecord& record = state.core.record;
+      return record.role == replication::Role::kReplica ? record.replica_keys
+                                                        : std::vector<PublicKey>();
+    });
+    // A removed replica has no key, and hears of no later one.
+    if (keys.empty() || !options_.replica_key) return {};
+    keys.push_back(options_.replica_key->public_key());
+    if (const auto head = repository_->GetHead()) {
+      std::ranges::copy(head->key_list.signing_keys, back_inserter(keys));
+    }
+    return keys;
+  }
+
+  StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& action) {
+    const StatusRequest request{.timeout = action.timeout, .status_keys = ListStatusKeys()};
+    ZENITH_ASSIGN_OR_RETURN(NodeStatus status, synchronizer_.FetchOwnNodeStatus(
+                                                   *http_, action.url, request, stop_token_));
+    if (request.status_keys.empty() || status.is_signed) return status;
+    return UnauthenticatedError(
+        "the status is signed with neither a replica key of the origin nor a signing key");
   }
 
   void UpdateGauges() const {
@@ -409,7 +432,7 @@ class ReplicaServerImpl final : public ReplicaServer {
                              instance_,
                              [this] { return IsServing(); },
                              [this](NodeStatus& status) { AddStatus(status); },
-                             options_.replica_key};
+                             [this] { return options_.replica_key; }};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
   UpstreamFollower follower_{&synchronizer_,
                              &service_.timestamps(),

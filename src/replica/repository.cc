@@ -320,6 +320,14 @@ void Repository::CacheReferences(const ObjectRef& object, std::string_view bytes
                             std::span(*references).size_bytes() + kEntryOverheadBytes);
 }
 
+StatusOr<std::vector<Reference>> Repository::LoadReferences(const Reference& reference) {
+  if (reference.kind == ObjectKind::kCatalog) {
+    if (const auto cached = cached_references_.Find(reference.object)) return **cached;
+  }
+  ZENITH_ASSIGN_OR_RETURN(const std::string bytes, objects_->Get(reference.object));
+  return ListReferences(reference.kind, bytes);
+}
+
 Status Repository::Commit(std::string_view manifest_text, const RepositoryCommitOptions& options) {
   ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(manifest_text));
   if (const auto head = GetHead(); head && head->text != manifest_text) WaitForStartupCheck();

@@ -111,6 +111,8 @@ class Repository {
   // If `bytes`, the content of `object`, are a catalog, the commit that first reaches it checks it
   // like a pack and does not decode it. Later commits wait for that one.
   void CacheReferences(const ObjectRef& object, std::string_view bytes);
+  // Returns what the stored object refers to, without decoding it after CacheReferences.
+  StatusOr<std::vector<Reference>> LoadReferences(const Reference& reference);
 
   // The complete set of an earlier process is unchecked until `check` is ready. A commit of another
   // manifest waits for that, but only until `deadline`.

@@ -72,14 +72,14 @@ RepositoryService::RepositoryService(Repository* repository, ObjectRepairer* rep
                                      std::string_view role, std::string instance,
                                      std::function<bool()> is_serving,
                                      std::function<void(NodeStatus&)> add_status,
-                                     std::optional<PrivateKey> status_key)
+                                     std::function<std::optional<PrivateKey>()> get_status_key)
     : repository_(*repository),
       repairer_(*repairer),
       role_(role),
       instance_(std::move(instance)),
       is_serving_(std::move(is_serving)),
       add_status_(std::move(add_status)),
-      status_key_(std::move(status_key)),
+      get_status_key_(std::move(get_status_key)),
       object_pool_("serve", replica_tuning::kObjectThreadCount) {
   NotifyHeadChanged();
 }
@@ -187,9 +187,8 @@ HttpResponse RepositoryService::BuildManifestResponse(std::string_view nonce) co
 
 HttpResponse RepositoryService::BuildStatusResponse(std::string_view nonce) const {
   HttpResponse response = MakeJsonResponse(200, EncodeNodeStatus(GetStatus(), nonce));
-  if (status_key_ && !nonce.empty()) {
-    response.headers.Add(kStatusSignatureHeader,
-                         SignStatus(*status_key_, nonce, response.body.bytes()));
+  if (const auto key = get_status_key_(); key && !nonce.empty()) {
+    response.headers.Add(kStatusSignatureHeader, SignStatus(*key, nonce, response.body.bytes()));
   }
   return response;
 }

@@ -36,12 +36,12 @@ std::string ComputeManifestDigest(std::string_view nonce, std::string_view role,
 class RepositoryService {
  public:
   // `add_status` fills in what only the role knows. It runs after the head has been read, which the
-  // replication protocol relies on, and like `is_serving` must not block. `status_key` signs the
-  // status.
+  // replication protocol relies on, and like `is_serving` must not block. The result of
+  // `get_status_key`, which must not block either, signs the status.
   RepositoryService(Repository* repository, ObjectRepairer* repairer, std::string_view role,
                     std::string instance, std::function<bool()> is_serving,
                     std::function<void(NodeStatus&)> add_status,
-                    std::optional<PrivateKey> status_key = std::nullopt);
+                    std::function<std::optional<PrivateKey>()> get_status_key);
 
   // Answers any request, with an error if it is not part of the read protocol. Never blocks.
   void HandleRequest(const HttpRequest& request, const HttpResponder& responder);
@@ -81,7 +81,7 @@ class RepositoryService {
   const std::string instance_;
   const std::function<bool()> is_serving_;
   const std::function<void(NodeStatus&)> add_status_;
-  const std::optional<PrivateKey> status_key_;
+  const std::function<std::optional<PrivateKey>()> get_status_key_;
   TimestampStore timestamps_{&repository_};
   PurgeSweeper purge_sweeper_{&repository_};
 

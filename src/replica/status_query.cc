@@ -18,9 +18,7 @@ HttpClientRequest MakeHttpRequest(const std::string& url, const StatusRequest& r
   if (const std::optional<LongPoll>& poll = request.long_poll) {
     result.url += fmt::format("&after={}&wait={}", poll->after_revision, poll->wait.count());
   }
-  if (request.heartbeat_epoch_id) {
-    result.url += fmt::format("&{}={}", kHeartbeatParameter, *request.heartbeat_epoch_id);
-  }
+  result.url += request.heartbeat;
   result.body = request.epoch_offer;
   result.max_response_bytes = kMiB;
   result.connect_timeout = replica_tuning::kStatusConnectTimeout;
@@ -49,7 +47,7 @@ StatusOr<NodeStatus> FetchNodeStatus(HttpClient& http, const std::string& url,
   ZENITH_ASSIGN_OR_RETURN(NodeStatus status, DecodeNodeStatus(response.body, nonce));
   ZENITH_RETURN_IF_ERROR(CheckRepositoryIdentity(status, request.repository));
   status.is_signed = VerifyStatusSignature(
-      request.replica_keys, response.headers.Get(kStatusSignatureHeader).value_or(""), nonce,
+      request.status_keys, response.headers.Get(kStatusSignatureHeader).value_or(""), nonce,
       response.body);
   return status;
 }

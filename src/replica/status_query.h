@@ -20,8 +20,8 @@ struct StatusRequest {
   std::optional<LongPoll> long_poll;
   std::chrono::milliseconds timeout{5'000};
   std::optional<RepositoryIdentity> repository;  // If set, the status of another one is an error.
-  std::vector<PublicKey> replica_keys;           // See NodeStatus::is_signed.
-  std::optional<uint64_t> heartbeat_epoch_id;
+  std::vector<PublicKey> status_keys;            // See NodeStatus::is_signed.
+  std::string heartbeat;                         // See HeartbeatEncoder.
 };
 
 // Fails if `status` is that of a node of another repository than `expected`.

@@ -96,4 +96,9 @@ inline constexpr uint64_t kMaxSupersededBundleBytes = 512 * kMiB;
 inline constexpr Duration kStripedFetchTimeout = 5s;
 inline constexpr Duration kStripedSourceRetryDelay = 1min;
 
+// Bounds the delay of a change that names more stored content than can be hashed in this time. It
+// is below the origin's bound, because the changes that follow wait too.
+inline constexpr Duration kDecayDetectionTimeout = std::chrono::seconds(2);
+inline constexpr int kDecayDetectionThreadCount = 8;
+
 }  // namespace zenith::replica_tuning

@@ -22,6 +22,9 @@ struct EpochOffer {
   std::optional<RepositoryIdentity> repository;
   ReplicaNames replica_names;
   std::string origin_url;  // See NodeRecord.
+  // The origin's driver adds these two. An origin up to 0.5.0 sends neither.
+  std::optional<PublicKey> heartbeat_key;  // Of the origin's process.
+  std::vector<PublicKey> replica_keys;     // See NodeRecord.
 };
 
 }  // namespace zenith

@@ -126,6 +126,8 @@ struct ListeningStarted {
 
 struct HeartbeatReceived {
   uint64_t epoch_id = 0;
+  std::optional<PublicKey> signer;  // Of this epoch ID and of `sequence_number`.
+  uint64_t sequence_number = 0;     // Rises with each request of the origin's process.
 };
 
 // A replica has verified the signature of `offer`.

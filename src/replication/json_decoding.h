@@ -7,6 +7,7 @@
 
 #include "base/bounded_json.h"
 #include "base/hash.h"
+#include "base/signing.h"
 #include "base/status.h"
 #include "replication/epoch.h"
 #include "replication/repository_identity.h"
@@ -73,6 +74,18 @@ inline Epoch DecodeEpoch(const nlohmann::json& value) {
           .limit = DecodeNumber(value.at("limit")),
           .replaceable_limit = DecodeNumber(value.at("replaceable_limit")),
           .last_revision = DecodeOptionalNumber(value.at("last_revision"))};
+}
+
+inline void AddReplicaKeys(const std::vector<PublicKey>& keys, nlohmann::json& value) {
+  for (const PublicKey& key : keys) value["replica_keys"].push_back(key.ToHex());
+}
+
+inline StatusOr<std::vector<PublicKey>> DecodeReplicaKeys(const nlohmann::json& value) {
+  std::vector<PublicKey> keys;
+  for (const std::string& text : value.value("replica_keys", std::vector<std::string>())) {
+    ZENITH_ASSIGN_OR_RETURN(keys.emplace_back(), PublicKey::FromHex(text));
+  }
+  return keys;
 }
 
 }  // namespace zenith

@@ -47,6 +47,7 @@ StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
   }
   value.at("default_name").get_to(record.default_name);
   value.at("discovered_urls").get_to(record.discovered_urls);
+  ZENITH_ASSIGN_OR_RETURN(record.replica_keys, DecodeReplicaKeys(value));
   record.own_lifetime_seconds = DecodeOptionalNumber(value.value("own_lifetime", nlohmann::json()));
   return DecodedNodeRecord{record};
 }
@@ -72,6 +73,7 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
     value["standby_cause"] = kStandbyCauseNames[static_cast<size_t>(record.standby_cause)];
   }
   AddRepositoryIdentity(record.repository, value);
+  AddReplicaKeys(record.replica_keys, value);
   if (record.review) {
     value["review"] = {{"own_revision", record.review->own_revision},
                        {"recovered_revision", record.review->recovered_revision}};

@@ -63,7 +63,7 @@ struct NodeStatus {
   bool reaches_origin = false;      // An origin has answered the replica's last poll of it.
   // Not encoded. A voter has stored another list of replicas than that of its admission.
   bool is_list_changing = false;
-  // Not encoded. A replica key of the requester has signed this status.
+  // Not encoded. One of the requester's StatusRequest::status_keys has signed this status.
   bool is_signed = false;
 
   // For operators. These take no part in the protocol, and DecodeNodeStatus ignores them.
@@ -80,8 +80,6 @@ std::string DescribeUpstreamFailure(const NodeStatus& status);
 // The query parameter by which a node tells a fresh response from a cached or replayed one.
 inline constexpr std::string_view kNonceParameter = "nonce";
 std::string GenerateNonce();
-// The query parameter with RequestStatus::heartbeat_epoch_id.
-inline constexpr std::string_view kHeartbeatParameter = "heartbeat";
 
 // The JSON has a checksum over `nonce` and the other members, since a corrupt or outdated status
 // could otherwise confirm a publish.

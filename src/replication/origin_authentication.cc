@@ -9,14 +9,6 @@
 namespace zenith::replication {
 namespace {
 
-// Signatures are optional only in a repository that predates them, until every confirming replica
-// has signed. Only the origin's own directory, or its backup, can show that.
-bool RequiresSignatures(const OriginState& state) {
-  const NodeRecord& record = state.core.record;
-  return (record.requires_signatures || record.role != Role::kOrigin) &&
-         !state.config.allows_unverified_replicas;
-}
-
 // Returns the cause of a failed verification, and its remedy.
 std::string_view DescribeUnsignedStatus(const OriginConfig& config) {
   if (!config.has_replica_key) {
@@ -40,6 +32,14 @@ Status CheckName(const NodeRecord& record, const std::string& url, const NodeSta
 }
 
 }  // namespace
+
+// Signatures are optional only in a repository that predates them, until every confirming replica
+// has signed. Only the origin's own directory, or its backup, can show that.
+bool RequiresSignatures(const OriginState& state) {
+  const NodeRecord& record = state.core.record;
+  return (record.requires_signatures || record.role != Role::kOrigin) &&
+         !state.config.allows_unverified_replicas;
+}
 
 Status CheckStatusSource(const OriginState& state, const NodeStatus& status) {
   if (status.role != kReplicaRole) return FailedPreconditionError("the node is no replica");

@@ -24,6 +24,9 @@ bool IsConfirmed(const OriginState& state, uint64_t revision);
 // Returns kFailedPrecondition, with instructions for the operator, if a review is pending.
 Status CheckNoReviewIsPending(const NodeRecord& record);
 
+// Whether the origin ignores the statuses that no replica key has signed.
+bool RequiresSignatures(const OriginState& state);
+
 // Fills in what only the machine knows.
 void AddStatus(const OriginState& state, NodeStatus& status);
 

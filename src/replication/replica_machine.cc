@@ -27,6 +27,19 @@ void Start(ReplicaState& state, Transition& transition) {
   state.phase = kWaiting;
 }
 
+void RecordHeartbeat(ReplicaState& state, const HeartbeatReceived& heartbeat, MonotonicTime now) {
+  const std::optional<Epoch>& epoch = state.core.record.epoch;
+  if (!epoch || epoch->id != heartbeat.epoch_id) return;
+  if (state.heartbeat_key) {
+    if (heartbeat.signer != state.heartbeat_key ||
+        heartbeat.sequence_number <= state.heartbeat_sequence_number) {
+      return;
+    }
+    state.heartbeat_sequence_number = heartbeat.sequence_number;
+  }
+  state.heartbeat_time = now;
+}
+
 void BeginAttempt(ReplicaState& state, const Transition& transition) {
   state.attempt = {
       .own_status = {.instance = state.config.instance, .revision = transition.GetHeadRevision()},
@@ -190,8 +203,7 @@ Output HandleEvent(ReplicaState& state, Event event, const Environment& environm
       state.origin_failure_time = transition.now();
     }
   } else if (const auto* heartbeat = std::get_if<HeartbeatReceived>(&event)) {
-    const std::optional<Epoch>& epoch = transition.record().epoch;
-    if (epoch && epoch->id == heartbeat->epoch_id) state.heartbeat_time = transition.now();
+    RecordHeartbeat(state, *heartbeat, transition.now());
   }
   transition.ApplyResult(event);
   HandleOffers(state, transition);

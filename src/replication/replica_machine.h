@@ -58,6 +58,10 @@ struct ReplicaState {
   OfferStep offer_step = OfferStep::kQueued;  // Of the first of `offers`.
 
   MonotonicTime heartbeat_time;  // Or that of the start, or of the first offer of the stored epoch.
+  // Of the latest accepted offer, which precedes each admission. If set, a heartbeat needs its
+  // signature and a higher sequence number.
+  std::optional<PublicKey> heartbeat_key;
+  uint64_t heartbeat_sequence_number = 0;
   std::optional<MonotonicTime> origin_failure_time;  // Since when its polls fail in this epoch.
 
   // The latest list of confirming replicas that any node has reported, and the limit of its epoch.

@@ -57,5 +57,24 @@ TEST_F(ReplicaMachineTest, StoresItsAdmissionBeforeItAnswers) {
   EXPECT_EQ(state_.core.stored_record.phase, SyncPhase::kVerified);
 }
 
+TEST_F(ReplicaMachineTest, IgnoresUnsignedAndReplayedHeartbeatsOnceAnOfferNamesAKey) {
+  MonotonicTime now;
+  const auto is_accepted = [&](const HeartbeatReceived& heartbeat) {
+    now += 1s;
+    HandleEvent(state_, heartbeat, {.now = now});
+    return GetOriginSilence(state_, now) == 0s;
+  };
+  ASSERT_OK(Offer(epoch_));
+  EXPECT_TRUE(is_accepted({epoch_.id}));  // As from an origin of 0.5.0.
+
+  const PublicKey key = PrivateKey::Generate().public_key();
+  HandleEvent(state_, OfferReceived{2, {.epoch = epoch_, .heartbeat_key = key}}, {.now = now});
+  EXPECT_TRUE(is_accepted({epoch_.id, key, 5}));
+  EXPECT_FALSE(is_accepted({epoch_.id}));
+  EXPECT_FALSE(is_accepted({epoch_.id, key, 5}));
+  EXPECT_FALSE(is_accepted({epoch_.id, PrivateKey::Generate().public_key(), 9}));
+  EXPECT_TRUE(is_accepted({epoch_.id, key, 6}));
+}
+
 }  // namespace
 }  // namespace zenith::replication

@@ -32,6 +32,10 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer, Monoton
   }
   record.replica_names = offer.replica_names;
   record.origin_url = offer.origin_url;
+  record.replica_keys = offer.replica_keys;
+  if (std::exchange(state.heartbeat_key, offer.heartbeat_key) != offer.heartbeat_key) {
+    state.heartbeat_sequence_number = 0;
+  }
   record.default_name = state.config.default_name;
   // In the same write, so that a voter that crashes does not return unverified.
   if (offer.admitted_instance == state.config.instance) {

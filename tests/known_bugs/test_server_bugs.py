@@ -8,8 +8,7 @@ import pytest
 
 from harness import ZENITH_BINARY, run_zenith
 from harness.replication import EXIT_UNCONFIRMED, publish, start_group
-from harness.repositories import check_directory, destroy_disk, find_largest_object
-from test_damaged_content import decay_pack
+from harness.repositories import destroy_disk
 from test_replication import lose_unconfirmed_rotation
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
@@ -25,16 +24,6 @@ def test_origin_recovers_on_its_original_directory_with_a_lost_rotation(cluster)
     """N4403"""
     lose_unconfirmed_rotation(cluster).rename(cluster.origin.directory)
     assert is_publish_confirmed(cluster, cluster.origin.start().url)
-
-
-def test_replica_repairs_a_decayed_pack_before_it_confirms_a_tag(cluster):
-    """Z58"""
-    (replica,) = start_group(cluster, 1)
-    publish(cluster, "first")
-    cluster.run_publisher_command("rm", "first")
-    decay_pack(replica, find_largest_object(replica))
-    cluster.run_publisher_command("tag", "stable", "1")
-    assert check_directory(cluster, replica, expected_exit_code=None)["damaged"] == 0
 
 
 def test_tag_mount_reads_on_after_the_origin_has_lost_a_purge(cluster):

@@ -15,7 +15,6 @@ from harness.repositories import (
     destroy_disk, find_largest_object, generate_release, get_status, mount_small_disk,
     save_disk, wait_for_voters,
 )
-from harness.static_server import serve_directory
 from history.commands import require_success, try_zenith
 from history.test_forged_recovery import restart_with_forged_revision
 from test_origin_signatures import Response
@@ -45,13 +44,14 @@ def try_publish(cluster):
 
 
 def test_restored_origin_without_replicas_reuses_no_revision_number(cluster):
-    """The backup predates the origin's first start."""
+    """The backup predates the origin's first start. Another path has the effect of a reboot."""
     origin = cluster.origin = create_origin(cluster, [])
     restore_disk = save_disk(origin)
     origin.start()
     used_revision = publish(cluster, "first")
     restore_disk()
-    origin.start()
+    origin.directory.rename(cluster.directory / "moved")
+    cluster.origin = create_origin(cluster, [], "moved").start()
     revision = try_publish(cluster)
     assert revision is None or revision > used_revision
 
@@ -120,7 +120,7 @@ def test_proxy_without_a_trust_key_evicts_nothing_for_the_purge_of_another_repos
         assert is_cached
 
 
-def test_starting_replica_serves_no_old_manifest_after_forged_statuses(cluster):
+def test_replica_without_a_record_serves_no_old_manifest_after_forged_statuses(cluster):
     ports = [find_free_port() for _ in range(3)]
     with FaultRelay(ports[1]) as first_relay, FaultRelay(ports[2]) as second_relay:
         relays = [first_relay, second_relay]
@@ -130,6 +130,8 @@ def test_starting_replica_serves_no_old_manifest_after_forged_statuses(cluster):
         old_revision = cluster.publish({"file": "old"}, "app")["revision"]
         old_statuses = [get_status(sibling) for sibling in siblings]
         stale.kill()
+        (stale.directory / "state" / "epoch").unlink()
+        stale.arguments += ["--upstream", first_relay.url]
         publish(cluster, "confirmed")
         cluster.origin.kill()
         for relay, status in zip(relays, old_statuses):
@@ -168,27 +170,6 @@ def test_gc_refuses_a_replayed_report_of_a_replica(cluster):
         command = ["gc", relay.url, "--key", cluster.publisher_key]
         run_zenith(*command)
         assert run_zenith(*command, expected_exit_code=None).returncode != 0
-
-
-def test_standby_takes_over_despite_forged_heartbeats(cluster, start_standby):  # noqa: F811
-    """The replicas' upstream is a web server, which still delivers the lost origin's manifest."""
-    ports = [find_free_port() for _ in range(3)]
-    origin = cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}" for port in ports])
-    with serve_directory(origin.start().directory) as url:
-        replicas = [cluster.start_replica(upstreams=[url], port=port) for port in ports]
-        standby = start_standby()
-        publish(cluster, "first")
-        epoch_id = get_status(origin)["epoch"]["id"]
-        origin.kill()
-
-        def forge_heartbeats_and_check_takeover():
-            for replica in replicas:
-                replica.fetch(f"status?heartbeat={epoch_id}")
-            return get_status(standby)["role"] == "origin"
-
-        forge_heartbeats_and_check_takeover()
-        shorten_timeout(standby)
-        assert poll_until(forge_heartbeats_and_check_takeover)
 
 
 def test_standby_takes_over_from_an_origin_with_a_full_disk(cluster, start_standby):  # noqa: F811

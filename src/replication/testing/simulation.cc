@@ -159,8 +159,11 @@ void Simulation::FinishAction(int index, const Action& action) {
 void Simulation::Deliver(int index, const Delivery& delivery) {
   Node& node = nodes_[index];
   if (node.process == 0) return Respond(index, delivery, UnavailableError("connection refused"));
+  const auto make_heartbeat_key = [&] {
+    return PublicKey::FromHex(fmt::format("{:064x}", delivery.sender_process)).value();
+  };
   if (const auto epoch_id = delivery.request.heartbeat_epoch_id; epoch_id && node.replica) {
-    Dispatch(index, HeartbeatReceived{*epoch_id});
+    Dispatch(index, HeartbeatReceived{*epoch_id, make_heartbeat_key(), delivery.request.id});
   }
   if (!delivery.request.offer) return Respond(index, delivery, OkStatus());
   if (node.disk.head && node.disk.head->is_rotated() && !delivery.sender_head->is_rotated()) {
@@ -168,6 +171,7 @@ void Simulation::Deliver(int index, const Delivery& delivery) {
   }
   OfferReceived received{next_id_++, *delivery.request.offer};
   received.offer.key_list = delivery.sender_head->head.manifest.key_list.hash;
+  received.offer.heartbeat_key = make_heartbeat_key();
   unanswered_offers_[received.id] = std::make_shared<Delivery>(delivery);
   Dispatch(index, std::move(received));
 }
