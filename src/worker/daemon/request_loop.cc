@@ -22,7 +22,7 @@ RequestLoop::RequestLoop(const Channel& channel, const Preloader& preloader,
       preloader_(preloader),
       journal_(journal),
       on_disconnect_(std::move(on_disconnect)),
-      max_active_reader_count_(std::min(GetCoreCount(), fuse_tuning::kMaxActiveReaderCount)),
+      core_count_(GetCoreCount()),
       poll_policy_(max_poll_time, [] { return HasIdleCore(0); }),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
       pending_requests_(channel, journal_, client, handler) {}
@@ -63,7 +63,7 @@ void RequestLoop::Start(InodeTable& table, bool fail_pending_requests) {
     pending_requests_.HandleRequest(Request(buffer.first(size)));
     RequestJournal::ClearBuffer(buffer);
   }
-  ActivateReader();
+  ActivateReader(/*max_reader_count=*/1);
 }
 
 void RequestLoop::RunReader(size_t reader_index) {
@@ -80,12 +80,17 @@ void RequestLoop::RunReader(size_t reader_index) {
     has_replied = size > 0;
     if (size == 0) continue;
     const Request request(buffer.first(size));
+    const bool is_own = preloader_.IsOwnRequest(request);
+    const bool is_read = request.header().opcode == FUSE_READ;
     if (std::exchange(last_thread_id, request.header().pid) != request.header().pid ||
-        (request.header().opcode == FUSE_READ && preloader_.IsOwnRequest(request)))
+        (is_own && is_read))
       ++backlog_count;
     if (backlog_count >= fuse_tuning::kBacklogRequestCount) {
       backlog_count = 0;
-      if (!has_poller_ && sleeper_count_ == 0) ActivateReader();
+      if (!has_poller_ && sleeper_count_ == 0) {
+        ActivateReader(is_own && !is_read ? fuse_tuning::kMaxPreloadReaderCount
+                                          : fuse_tuning::kMaxActiveReaderCount);
+      }
     }
     pending_requests_.HandleRequest(request);
     RequestJournal::ClearBuffer(buffer);
@@ -134,9 +139,9 @@ bool RequestLoop::TryParkReader() {
   return true;
 }
 
-void RequestLoop::ActivateReader() {
+void RequestLoop::ActivateReader(size_t max_reader_count) {
   const MutexLock lock(mutex_);
-  if (is_stopping_ || active_reader_count_ >= max_active_reader_count_) return;
+  if (is_stopping_ || active_reader_count_ >= std::min(max_reader_count, core_count_)) return;
   if (active_reader_count_ < readers_.size()) {
     ++pending_wakeup_count_;
     reader_needed_.NotifyOne();

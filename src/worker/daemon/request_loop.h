@@ -49,14 +49,15 @@ class RequestLoop {
   size_t SleepUntilRequest(std::span<char> buffer);
   // Waits until the reader is needed. Returns false at once if it is the only active one.
   bool TryParkReader();
-  void ActivateReader();
+  // Does nothing if `max_reader_count` readers are active, or one for each core.
+  void ActivateReader(size_t max_reader_count);
   void ReplaySlot(size_t slot_index, InodeTable& table);
 
   const Channel& channel_;
   const Preloader& preloader_;
   RequestJournal journal_;
   const std::function<void()> on_disconnect_;
-  const size_t max_active_reader_count_;
+  const size_t core_count_;
   PollPolicy poll_policy_;  // Used by the one reader that has set has_poller_.
   FileDescriptor stop_event_;
   std::atomic<bool> is_stopping_ = false;

@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 
 // Bounds the readers on a machine with more cores, since all read one queue in the kernel.
 inline constexpr int kMaxActiveReaderCount = 8;
+// The bound for the lookups and listings of the preload process. They are too short to pay for
+// waking a further reader (journal/preloaded-names.md).
+inline constexpr int kMaxPreloadReaderCount = 2;
 // Another reader starts once a reader has found this many requests of other threads queued in a
 // row.
 inline constexpr int kBacklogRequestCount = 4;

@@ -36,9 +36,13 @@ uint32_t ComputeFingerprint(const NodeKey& key, InodeNumbering numbering) {
   return MixBits(GetIdentity(key, numbering)) >> 32;
 }
 
+size_t GetFirstIndex(std::span<const uint64_t> slots, uint32_t number) {
+  return (MixBits(number) >> 32) * slots.size() >> 32;
+}
+
 // Returns the slot that has `number`, or else the empty one that it would get.
 uint64_t& FindSlot(std::span<uint64_t> slots, uint32_t number) {
-  size_t index = (MixBits(number) >> 32) * slots.size() >> 32;
+  size_t index = GetFirstIndex(slots, number);
   while (slots[index] != 0 && slots[index] >> 32 != number) {
     if (++index == slots.size()) index = 0;
   }
@@ -100,6 +104,8 @@ InodeNumberTable::Claim InodeNumberTable::ClaimNumber(uint32_t number, uint32_t 
     tables.push_back(unused_words.first(std::min(size, unused_words.size())));
     unused_words = unused_words.subspan(tables.back().size());
     capacity += tables.back().size() * 3 / 4;
+    // A new number misses the processor's cache in each table, so overlap those loads.
+    __builtin_prefetch(&tables.back()[GetFirstIndex(tables.back(), number)]);
   }
   const uint64_t entry = uint64_t{number} << 32 | fingerprint;
   for (auto slots = tables.rbegin(); slots != tables.rend(); ++slots) {

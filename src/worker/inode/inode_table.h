@@ -10,8 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/adaptive_mutex.h"
 #include "base/lru_cache.h"
-#include "base/mutex.h"
 #include "worker/inode/node_graph.h"
 
 namespace zenith {
@@ -176,7 +176,7 @@ class InodeTable {
   void MarkDirectoryChanged(NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t max_weighted_count_;
-  mutable Mutex mutex_;
+  mutable AdaptiveMutex mutex_;
   NodeStorage& storage_ ABSL_GUARDED_BY(mutex_);
   bool has_unlisted_path_node_ ABSL_GUARDED_BY(mutex_);  // See CommitSwitch.
   NodeGraph graph_ ABSL_GUARDED_BY(mutex_);

@@ -46,17 +46,23 @@ void LookUpName(const FileDescriptor& directory, const char* name) {
 // Returns the number of entries, without "." and "..".
 uint64_t ListDirectory(const FileDescriptor& directory, uint64_t entry_count) {
   constexpr uint64_t kDotEntryCount = 2;
+  constexpr uint64_t kBytesPerEntry = 200;  // In a READDIRPLUS reply, with a name of 48 bytes.
   alignas(dirent64) std::array<char, 32 * kKiB> buffer;
+  const uint64_t end_count = entry_count + kDotEntryCount;
   uint64_t listed_count = 0;
-  while (listed_count < entry_count + kDotEntryCount) {
-    const ssize_t size = syscall(SYS_getdents64, directory.get(), buffer.data(), buffer.size());
+  while (listed_count < end_count) {
+    // Since Linux 6.16, each request allocates and clears a reply buffer of this size.
+    const size_t capacity =
+        std::clamp<uint64_t>((end_count - listed_count) * kBytesPerEntry, 4 * kKiB, buffer.size());
+    const ssize_t size = syscall(SYS_getdents64, directory.get(), buffer.data(), capacity);
     const dirent64* last = nullptr;
     for (ssize_t offset = 0; offset < size; offset += last->d_reclen, ++listed_count) {
       last = reinterpret_cast<const dirent64*>(buffer.data() + offset);
     }
     if (last == nullptr) break;
-    // The kernel continues with READDIRPLUS only if an entry of the last reply was used.
-    LookUpName(directory, last->d_name);
+    // The kernel continues with READDIRPLUS only if an entry of the last reply was used. A last
+    // request usually only finds the end.
+    if (listed_count + 1 < end_count) LookUpName(directory, last->d_name);
   }
   return listed_count - std::min(listed_count, kDotEntryCount);
 }

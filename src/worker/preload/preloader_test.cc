@@ -360,6 +360,42 @@ TEST_F(PreloaderTest, ReplayedMetadataNeedsNoRequest) {
   }
 }
 
+TEST_F(PreloaderTest, EachAbsentNameCostsOneRequestOnAtMostTwoReaders) {
+  constexpr int kNameCount = 10'000;
+  Mount({{"file", ""}});
+  std::vector<PrefetchStep> steps(kNameCount);
+  for (int index = 0; index < kNameCount; ++index) steps[index] = MakeLookup(std::to_string(index));
+  const uint64_t lookup_count = GetRequestCount("lookup");
+  ASSERT_OK(RunBatch(steps));
+  EXPECT_EQ(GetRequestCount("lookup") - lookup_count, kNameCount);
+  int reader_count = 0;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task"))
+    reader_count += ReadRelativePath({}, thread.path() / "comm") == "fuse-reader\n" ? 1 : 0;
+  EXPECT_THAT(reader_count, testing::AnyOf(1, 2));
+}
+
+TEST_F(PreloaderTest, ListingCreatesEveryInodeWithOneRequestPerPage) {
+  for (const int file_count : {10, 1000})
+    files_.merge(MakeFiles(fmt::format("{}/", file_count), file_count));
+  Mount(files_);
+  // A page has room for 25 entries. One more request finds the end.
+  for (const auto [file_count, max_request_count] : {std::pair(10, 2), {1000, 42}}) {
+    const std::string path = std::to_string(file_count);
+    const auto directory = std::make_shared<const PrefetchDirectory>(
+        PrefetchDirectory{path, static_cast<uint64_t>(file_count)});
+    const auto count_listings = [] {
+      return GetRequestCount("readdir") + GetRequestCount("readdirplus");
+    };
+    const uint64_t listing_count = count_listings();
+    const uint64_t lookup_count = GetRequestCount("lookup");
+    ASSERT_OK(RunBatch({{Kind::kListing, directory}}));
+    for (const auto& file : std::filesystem::directory_iterator(mount_point_.GetPath(path)))
+      EXPECT_TRUE(std::filesystem::exists(file.path()));
+    EXPECT_LE(count_listings() - listing_count, max_request_count);
+    EXPECT_EQ(GetRequestCount("lookup") - lookup_count, 1) << "only the directory needs one";
+  }
+}
+
 TEST_F(PreloaderTest, PlanOfAnOlderRevisionStoresNothingInTheNewFile) {
   Mount({{"file", std::string(kPageBytes, 'o')}});
   const std::string new_content(kPageBytes, 'n');

@@ -178,8 +178,12 @@ StatusOr<bool> WalkGuard::TrySendLookupReply(const Request& request, const Node&
   if (parent.is_live() && !IsAnonymousRequest(request.header()))
     gate_.AddReader(request.header().pid);
   const std::string_view name = request.GetName();
-  const NodeKey key = entry != nullptr ? ComputeChildKey(parent, *entry)
-                                       : ComputeNegativeKey(JoinPath(parent.path, name));
+  NodeKey key = {};  // The absent names of a pinned tree get no node.
+  if (entry != nullptr) {
+    key = ComputeChildKey(parent, *entry);
+  } else if (parent.is_live()) {
+    key = ComputeNegativeKey(JoinPath(parent.path, name));
+  }
   const EntryChanges changes = FindChildChanges(parent, name, entry.get());
   // An error in the revalidation of a directory's dentry would detach the mounts below it, so the
   // GETATTR that follows restarts the walk instead.
