@@ -87,7 +87,7 @@ bool BlockCache::TakePart(const BlockPart& part, std::span<char> output) {
 }
 
 void BlockCache::Consume(const BlockRef& block, DecodedBlock& decoded, uint64_t byte_count) {
-  if ((decoded.consumed_bytes += byte_count) >= block.content_size) decoded_.Erase(MakeKey(block));
+  if ((decoded.consumed_bytes += byte_count) >= block.content_size) Erase(block);
 }
 
 }  // namespace zenith

@@ -61,6 +61,8 @@ class BlockCache {
 
   // Records that `byte_count` bytes were copied out, and drops the block once all of it has been.
   void Consume(const BlockRef& block, DecodedBlock& decoded, uint64_t byte_count);
+  // Drops the content of `block`, but not its parts.
+  void Erase(const BlockRef& block) { decoded_.Erase(MakeKey(block)); }
 
  private:
   // A raw block and a compressed one may have the same stored bytes.

@@ -4,20 +4,22 @@
 #include "worker/content/file_reader.h"
 #include "worker/content/memory_budget.h"
 #include "worker/prefetch/checkpoints.h"
-#include "worker/prefetch/prefetch_activity.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
 namespace {
 
 constexpr uint64_t kHintSliceBytes = 256 * kMiB;
-// Bounds the number of slices that need few bytes or none.
-constexpr uint64_t kSliceOverheadBytes = 256 * kKiB;
+// The memory of a slice apart from its blocks: its tasks, and the ranges and watches of each step.
+constexpr uint64_t kSliceOverheadBytes = 32 * kKiB;
+constexpr uint64_t kStepOverheadBytes = kKiB;
 constexpr size_t kMaxChargesPerBlock = 16;
 
 size_t CountSteps(const PrefetchBatch& batch) {
   return std::max<size_t>(batch.steps.size() + batch.blocks.size(), 1);
 }
+
+Status MakeDropError() { return CancelledError("the stream's prefetches were dropped"); }
 
 void CountReplayedBytes(WasteBudget::Cost cost) {
   static Counter& replayed_bytes = GetCounter(
@@ -131,12 +133,22 @@ void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
   if (!fetches.blocks.empty()) Enqueue({pack_stream_, std::move(fetches), /*is_guess=*/true});
 }
 
+BlockStore::Location PrefetchExecutor::LocateBlock(const BlockRef& block) const {
+  // In this order, because a block leaves `deferred_blocks_` after its load has started.
+  MutexLock lock(mutex_);
+  const bool is_deferred = deferred_blocks_.contains(block.hash.GetPrefix());
+  lock.unlock();
+  const BlockStore::Location location = blocks_.Locate(block);
+  return is_deferred && location == BlockStore::Location::kAbsent ? BlockStore::Location::kInFlight
+                                                                  : location;
+}
+
 bool PrefetchExecutor::HasZenithProxy(const ObjectRef& pack) const {
   return fetcher_.sources().IsZenithProxy(fetcher_.sources().RankProxies(pack.hash).front());
 }
 
 BlockRef PrefetchExecutor::FindFetchUnit(const BlockRef& block) const {
-  if (HasZenithProxy(block.pack) || blocks_.Locate(block) != BlockStore::Location::kAbsent)
+  if (HasZenithProxy(block.pack) || LocateBlock(block) != BlockStore::Location::kAbsent)
     return block;
   const MutexLock lock(mutex_);
   return fetched_packs_.Contains(block.pack.hash) ? BlockRef() : MakeWholeObjectBlock(block.pack);
@@ -182,7 +194,7 @@ uint64_t PrefetchExecutor::ConfirmRead(const Entry& file, uint64_t offset, uint6
   std::vector<BlockRef> absent_blocks;
   std::vector<uint64_t> keys;
   for (const BlockRef& block : ListBlocks(*extents)) {
-    if (blocks_.Locate(block) == BlockStore::Location::kAbsent) absent_blocks.push_back(block);
+    if (LocateBlock(block) == BlockStore::Location::kAbsent) absent_blocks.push_back(block);
     keys.insert(keys.end(), {block.hash.GetPrefix(), block.pack.hash.GetPrefix()});
   }
   ConfirmCharges(keys);
@@ -214,7 +226,7 @@ void PrefetchExecutor::ConfirmCharges(std::span<const uint64_t> keys) {
     }
     charges_.Erase(key);
   }
-  if (should_resume) Resume();
+  if (should_resume && may_wait_for_budget_) Resume();
 }
 
 void PrefetchExecutor::Resume() {
@@ -239,6 +251,9 @@ void PrefetchExecutor::StartExtentPageLoads(const PrefetchBatch& plan) {
 }
 
 void PrefetchExecutor::StartSlices() {
+  // Set before any budget is read, so that a concurrent confirmation is not lost.
+  may_wait_for_budget_ = true;
+  has_exhausted_budget_ = false;
   auto queue = queues_.upper_bound(last_stream_);
   for (size_t idle_count = 0; idle_count < queues_.size();) {
     if (queue == queues_.end()) queue = queues_.begin();
@@ -250,6 +265,8 @@ void PrefetchExecutor::StartSlices() {
     if (idle_count == 0) last_stream_ = queue->first;
     ++queue;
   }
+  may_wait_for_budget_ = has_exhausted_budget_;
+  FetchDeferredSlices();
 }
 
 uint64_t PrefetchExecutor::GetMaxLookaheadBytes(size_t stream_count) const {
@@ -262,22 +279,32 @@ uint64_t PrefetchExecutor::GetMaxLookaheadBytes(size_t stream_count) const {
   return std::min(kSlowLinkLookaheadBytes, max_bytes);
 }
 
-uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) const {
+uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) {
   if (stream.target == PrefetchTarget::kSite) return kHintSliceBytes;
-  const uint64_t max_window_bytes = GetShareBytes(kPrefetchWindowMemory);
-  if (window_bytes_ >= max_window_bytes + (stream.is_urgent ? max_window_bytes / 2 : 0)) return 0;
+  const uint64_t min_window_bytes = window_.min_bytes();
+  const uint64_t reserve_bytes = min_window_bytes / 2;
+  const bool is_deferrable = !stream.is_urgent && !is_guess;
+  // Lookups are up to `min_window_bytes` ahead of the window.
+  const uint64_t max_running_bytes = window_.limit_bytes() + min_window_bytes;
+  if (is_deferrable ? running_bytes_ >= max_running_bytes
+                    : running_bytes_ >= max_running_bytes + reserve_bytes ||
+                          !window_.HasSpace(stream.is_urgent ? reserve_bytes : 0))
+    return 0;
   if (is_guess) return kMaxUrgentSliceBytes;
   const uint64_t max_lookahead_bytes = GetMaxLookaheadBytes(queues_.size());
   const uint64_t available_bytes = stream.GetAvailableBytes();
   // An urgent stream may have twice the lookahead: a job that diverges from its predictions
   // consumes none of `lookahead_bytes`, and still needs the urgent ones.
   const uint64_t lookahead_bytes = stream.budget->GetLookaheadBytes() / (stream.is_urgent ? 2 : 1);
-  if (available_bytes == 0 || lookahead_bytes > max_lookahead_bytes) return 0;
+  if (available_bytes == 0 || lookahead_bytes > max_lookahead_bytes) {
+    has_exhausted_budget_ = true;
+    return 0;
+  }
   // A slice may overdraw `available_bytes`. Otherwise each confirmation would allow only a small
   // slice, and each slice costs a checkpoint.
   const uint64_t affordable_bytes =
       std::max(available_bytes, stream.limits.initial_bytes / kInitialBytesPerOverdraft);
-  return std::clamp(std::min({max_lookahead_bytes / 4, max_window_bytes / 3, affordable_bytes}),
+  return std::clamp(std::min({max_lookahead_bytes / 4, min_window_bytes / 3, affordable_bytes}),
                     kMinSliceBytes, stream.is_urgent ? kMaxUrgentSliceBytes : kMaxSliceBytes);
 }
 
@@ -309,7 +336,7 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
     RequestPacks(slice.blocks, nullptr, stream->hints_ranges);
   } else if (!slice.is_empty()) {
     if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr, batch->plan.is_unordered);
-    LoadSlice(batch, std::move(slice), target, stream->is_urgent);
+    StartSlice(batch, std::move(slice), target, stream->is_urgent);
   }
   if (IsPending(status)) {
     batch->is_waiting = true;
@@ -334,7 +361,7 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   std::vector<BlockRef> absent_blocks;
   std::vector<BlockRef> other_blocks;
   std::erase_if(slice.blocks, [&](const BlockRef& block) {
-    const BlockStore::Location location = blocks_.Locate(block);
+    const BlockStore::Location location = LocateBlock(block);
     (location == BlockStore::Location::kAbsent ? absent_blocks : other_blocks).push_back(block);
     return !is_stored && location == BlockStore::Location::kLocal;
   });
@@ -367,20 +394,16 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   }
 }
 
-void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target,
-                                 bool is_urgent) {
+void PrefetchExecutor::StartSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target,
+                                  bool is_urgent) {
   SortForMerging(slice.blocks);
-  uint64_t byte_count = kSliceOverheadBytes;
-  for (const BlockRef& block : slice.blocks) {
-    byte_count += block.stored_size;
-    if (blocks_.Locate(block) == BlockStore::Location::kAbsent)
-      prefetched_bytes_.Add(block.stored_size);
-  }
-  window_bytes_ += byte_count;
+  const SlicePtr running(
+      new RunningSlice{batch, std::move(slice), target, {batch->plan.tree, is_urgent}});
+  running->block_bytes = CountStoredBytes(running->slice.blocks);
+  running->total_bytes =
+      running->block_bytes + kSliceOverheadBytes + kStepOverheadBytes * running->slice.steps.size();
+  running_bytes_ += running->total_bytes;
   ++batch->reference_count;
-
-  const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
-  const PreloadRequest request{batch->plan.tree, is_urgent};
   if (target != nullptr) {
     const auto on_accesses = [this, on_hidden_accesses = batch->plan.on_hidden_accesses](
                                  const PrefetchDirectory& directory,
@@ -390,46 +413,101 @@ void PrefetchExecutor::LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarg
       ConfirmCharges(proven_blocks);
       if (!accesses.empty()) on_hidden_accesses(directory, accesses);
     };
-    target->LookUpSteps(request, slice.steps,
-                        {std::move(slice.watch_items), batch->plan.is_untraced, on_accesses},
-                        loads->BeginWait());
-  }
-  blocks_.Load(slice.blocks, *loads);
-  const auto end_slice = [this, batch, byte_count, activity = PrefetchActivity()] {
-    window_bytes_ -= byte_count;
-    ReleaseBatch(*batch);
-  };
-  const auto store_slice = [=, this, slice = std::make_shared<Slice>(std::move(slice))] {
-    BlockBytesMap loaded_blocks;
-    std::vector<StoredBlock> blocks_to_decode;
-    for (const BlockRef& block : slice->blocks) {
-      LoadContext::Outcome outcome = *loads->FindOutcome(block);
-      batch->status.Update(outcome.status());
-      if (!outcome.ok()) continue;
-      if (batch->should_decode) blocks_to_decode.push_back({block, *outcome});
-      loaded_blocks.emplace(block.hash, *std::move(outcome));
-    }
-    cache_.StartDecoding(blocks_to_decode);
-    if (loaded_blocks.size() < slice->blocks.size()) DropBatches(batch->stream);
-    if (slice->ranges.empty()) return end_slice();
-    // A probe opens its files, and an open of an untraced file counts as the job's read.
-    auto targets =
-        ListProbeTargets(batch->plan.is_untraced ? std::span<PageRange>() : slice->ranges);
-    const auto end_stores = [this, batch, end_slice, targets = std::move(targets)] {
-      prober_.AddTargets(batch->stream.lock(), batch->plan, targets);
-      end_slice();
+    const auto end_lookups = [this, running] {
+      if (--running->pending_stage_count == 0) PostEvent([this, running] { StoreSlice(running); });
     };
-    target->StorePages(request, std::move(slice->ranges), std::move(loaded_blocks),
-                       [this, end_stores] { PostEvent(end_stores); });
+    ++running->pending_stage_count;
+    target->LookUpSteps(
+        running->request, running->slice.steps,
+        {std::move(running->slice.watch_items), batch->plan.is_untraced, on_accesses}, end_lookups);
+  }
+  if (is_urgent || batch->is_guess || running->slice.blocks.empty()) return FetchSlice(running);
+  deferred_slices_.push_back(running);
+  {
+    const MutexLock lock(mutex_);
+    for (const BlockRef& block : running->slice.blocks)
+      deferred_blocks_.insert(block.hash.GetPrefix());
+  }
+  if (deferred_slices_.size() == 1) FetchDeferredSlices();
+}
+
+void PrefetchExecutor::FetchDeferredSlices() {
+  while (!deferred_slices_.empty() && window_.HasSpace()) {
+    const SlicePtr running = std::move(deferred_slices_.front());
+    deferred_slices_.pop_front();
+    running->is_dropped |= running->batch->stream.expired();
+    FetchSlice(running);
+    const MutexLock lock(mutex_);
+    for (const BlockRef& block : running->slice.blocks)
+      deferred_blocks_.erase(block.hash.GetPrefix());
+  }
+}
+
+void PrefetchExecutor::FetchSlice(const SlicePtr& running) {
+  window_.BeginFetch(running->block_bytes);
+  const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
+  const auto end_fetch = [this, running, loads, start_time = GetMonotonicTime()] {
+    window_.EndFetch(running->block_bytes, GetMonotonicTime() - start_time);
+    EndFetch(*running, *loads);
+    if (--running->pending_stage_count == 0) StoreSlice(running);
   };
-  loads->SetContinuation([this, store_slice] { PostEvent(store_slice); });
+  if (!running->is_dropped) {
+    for (const BlockRef& block : running->slice.blocks) {
+      if (blocks_.Locate(block) == BlockStore::Location::kAbsent)
+        prefetched_bytes_.Add(block.stored_size);
+    }
+    blocks_.Load(running->slice.blocks, *loads);
+  }
+  loads->SetContinuation([this, end_fetch] { PostEvent(end_fetch); });
+}
+
+void PrefetchExecutor::EndFetch(RunningSlice& running, const LoadContext& loads) {
+  Batch& batch = *running.batch;
+  if (running.is_dropped) return batch.status.Update(MakeDropError());
+  std::vector<StoredBlock> blocks_to_decode;
+  for (const BlockRef& block : running.slice.blocks) {
+    LoadContext::Outcome outcome = *loads.FindOutcome(block);
+    batch.status.Update(outcome.status());
+    if (!outcome.ok()) continue;
+    if (batch.should_decode) blocks_to_decode.push_back({block, *outcome});
+    running.loaded_blocks.emplace(block.hash, *std::move(outcome));
+  }
+  cache_.StartDecoding(blocks_to_decode);
+  if (running.loaded_blocks.size() < running.slice.blocks.size()) DropBatches(batch.stream);
+}
+
+void PrefetchExecutor::StoreSlice(const SlicePtr& running) {
+  const Batch& batch = *running->batch;
+  Slice& slice = running->slice;
+  if (slice.ranges.empty()) return EndSlice(*running);
+  // A probe opens its files, and an open of an untraced file counts as the job's read.
+  auto targets = ListProbeTargets(batch.plan.is_untraced ? std::span<PageRange>() : slice.ranges);
+  const auto end_stores = [this, running, targets = std::move(targets)] {
+    // A read that overtook the stores has decompressed its block, and no read consumes the rest.
+    for (const BlockRef& block : running->slice.blocks) cache_.Erase(block);
+    prober_.AddTargets(running->batch->stream.lock(), running->batch->plan, targets);
+    EndSlice(*running);
+  };
+  running->target->StorePages(running->request, std::move(slice.ranges),
+                              std::move(running->loaded_blocks),
+                              [this, end_stores] { PostEvent(end_stores); });
+}
+
+void PrefetchExecutor::EndSlice(const RunningSlice& running) {
+  window_.EndStores(running.block_bytes);
+  running_bytes_ -= running.total_bytes;
+  ReleaseBatch(*running.batch);
 }
 
 void PrefetchExecutor::DropBatches(const StreamKey& stream) {
+  for (const SlicePtr& running : deferred_slices_) {
+    const StreamKey& other = running->batch->stream;
+    running->is_dropped |= !stream.owner_before(other) && !other.owner_before(stream);
+  }
   const auto queue = queues_.find(stream);
   if (queue == queues_.end()) return;
   for (const BatchPtr& batch : std::exchange(queue->second, {})) {
-    batch->status.Update(CancelledError("the stream's prefetches were dropped"));
+    batch->status.Update(MakeDropError());
     batch->plan.on_started = nullptr;
     ReleaseBatch(*batch);
   }

@@ -10,7 +10,9 @@
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
 #include "worker/content/catalog_store.h"
+#include "worker/prefetch/fetch_window.h"
 #include "worker/prefetch/mapping_prober.h"
+#include "worker/prefetch/prefetch_activity.h"
 #include "worker/prefetch/site_model.h"
 #include "worker/prefetch/slice_builder.h"
 
@@ -21,8 +23,8 @@ uint64_t GetFetchCostBytes(const BlockRef& block);
 
 // Runs the batches of each stream in order while its budget lasts, and takes turns among the
 // streams. It cuts a batch of any size into slices and skips what is already at its target. The
-// lookups of a slice overlap the fetch of its blocks, and its pages are stored when both have
-// ended. The slices in progress form the memory window.
+// lookups of a slice start at once, and the fetch of its blocks when they fit into the
+// FetchWindow, so names are resolved ahead of content. Its pages are stored when both have ended.
 //
 // Only a read of a block confirms its fetch, and the kernel sends no request for a stored page. It
 // reports the read of a watched file, which proves the block of a small one, and a probe finds the
@@ -86,6 +88,19 @@ class PrefetchExecutor {
     Status status;
   };
   using BatchPtr = std::shared_ptr<Batch>;
+  struct RunningSlice {
+    BatchPtr batch;
+    Slice slice;
+    PreloadTarget* target = nullptr;
+    PreloadRequest request;
+    uint64_t block_bytes = 0;
+    uint64_t total_bytes = 0;                  // Includes the memory of its steps.
+    bool is_dropped = false;                   // Its blocks are not to be fetched.
+    std::atomic<int> pending_stage_count = 1;  // Of its fetch and its lookups.
+    BlockBytesMap loaded_blocks;
+    PrefetchActivity activity;
+  };
+  using SlicePtr = std::shared_ptr<RunningSlice>;
   // What a read of a block or pack confirms.
   struct Charge {
     StreamKey stream;
@@ -107,6 +122,8 @@ class PrefetchExecutor {
   void ChargeGuess(const PrefetchStreamPtr& stream, const BlockRef& block);
   // True if a running job has paid for fetching `block`, and no job has read it since.
   bool IsCharged(const BlockRef& block);
+  // Like BlockStore::Locate, but a block of `deferred_slices_` is in flight, since it is charged.
+  BlockStore::Location LocateBlock(const BlockRef& block) const;
   bool HasZenithProxy(const ObjectRef& pack) const;
   // See FetchUnitFinder. Only a Zenith proxy sends parts of packs. The result is empty for a pack
   // that is being fetched for another block.
@@ -127,13 +144,20 @@ class PrefetchExecutor {
   void StartExtentPageLoads(const PrefetchBatch& plan);
   void StartSlices();
   // Returns the size of the next slice of `stream`, or 0 if it has to wait.
-  uint64_t ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) const;
+  uint64_t ChooseSliceBytes(const PrefetchStream& stream, bool is_guess);
   // Returns false if the first batch of `queue` has to wait.
   bool AdvanceQueue(std::deque<BatchPtr>& queue);
   // Spends the cost of `slice`, and with `is_stored` takes its checkpoints out of its ranges.
   void ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice, bool is_stored,
                    bool is_unordered);
-  void LoadSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
+  // The stages of a slice, in order.
+  void StartSlice(const BatchPtr& batch, Slice slice, PreloadTarget* target, bool is_urgent);
+  void FetchSlice(const SlicePtr& running);
+  void EndFetch(RunningSlice& running, const LoadContext& loads);
+  void StoreSlice(const SlicePtr& running);
+  void EndSlice(const RunningSlice& running);
+  // Passes `deferred_slices_` to FetchSlice while the window has space.
+  void FetchDeferredSlices();
   void DropBatches(const StreamKey& stream);
   void ReleaseBatch(Batch& batch);
 
@@ -154,6 +178,8 @@ class PrefetchExecutor {
       "Bytes that this worker requested before any read needed them."};
   std::atomic<bool> is_stopped_ = false;
   std::atomic<bool> is_resuming_ = false;
+  // False only if no stream waits for its budget, so that a confirmation need not wake the thread.
+  std::atomic<bool> may_wait_for_budget_ = false;
   std::atomic<size_t> queued_step_count_ = 0;
 
   mutable Mutex mutex_;
@@ -161,11 +187,16 @@ class PrefetchExecutor {
   // By the hash prefix of a block, or of a guessed pack.
   RecentMap<uint64_t, std::vector<Charge>> charges_ ABSL_GUARDED_BY(mutex_){14'000};
   RecentSet<Hash> fetched_packs_ ABSL_GUARDED_BY(mutex_){64};  // Includes those in flight.
+  // The hash prefixes of the blocks of `deferred_slices_`.
+  absl::flat_hash_set<uint64_t> deferred_blocks_ ABSL_GUARDED_BY(mutex_);
 
   // These belong to the executor's thread.
   std::map<StreamKey, std::deque<BatchPtr>, std::owner_less<>> queues_;
-  StreamKey last_stream_;  // The stream that had the last turn.
-  uint64_t window_bytes_ = 0;
+  StreamKey last_stream_;                 // The stream that had the last turn.
+  std::deque<SlicePtr> deferred_slices_;  // They wait for space in the window.
+  FetchWindow window_{GetShareBytes(kPrefetchWindowMemory), GetMaxFetchWindowBytes()};
+  uint64_t running_bytes_ = 0;         // The sum of `total_bytes` after StartSlice.
+  bool has_exhausted_budget_ = false;  // In the current call of StartSlices.
 
   // Batches and slices bound the number of events.
   ThreadPool thread_{"prefetch-exec", 1, SIZE_MAX};

@@ -11,6 +11,50 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Claims every page. Its lookups end only after FinishLookups.
+class FakeTarget final : public PreloadTarget {
+ public:
+  bool IsAvailable() const override { return true; }
+  bool CanWatchAccesses() override { return false; }
+  void LookUpSteps(const PreloadRequest&, std::span<const PrefetchStep>, WatchRequest,
+                   std::function<void()> on_done) override {
+    looked_up_bytes = claimed_bytes.load();
+    if (const MutexLock lock(mutex_); !are_lookups_finished_)
+      return pending_lookups_.push_back(std::move(on_done));
+    on_done();
+  }
+  std::vector<PageRange> ClaimPages(const PrefetchStep& step, uint64_t offset,
+                                    uint64_t end_offset) override {
+    claimed_bytes += end_offset - offset;
+    return {{std::make_shared<const PreloadFile>(PreloadFile{step.directory, step.entry}), offset,
+             end_offset}};
+  }
+  void StorePages(const PreloadRequest&, std::vector<PageRange> ranges, BlockBytesMap,
+                  std::function<void()> on_done) override {
+    for (const PageRange& range : ranges) released_bytes += range.end_offset - range.begin_offset;
+    on_done();
+  }
+  void ProbeMappings(const MappingProbe&,
+                     std::function<void(std::vector<PageState>)> on_done) override {
+    on_done({});
+  }
+
+  void FinishLookups() {
+    const MutexLock lock(mutex_);
+    are_lookups_finished_ = true;
+    for (const auto& on_done : std::exchange(pending_lookups_, {})) on_done();
+  }
+
+  std::atomic<uint64_t> claimed_bytes = 0;
+  std::atomic<uint64_t> looked_up_bytes = 0;  // Of the slices whose lookups have started.
+  std::atomic<uint64_t> released_bytes = 0;
+
+ private:
+  Mutex mutex_;
+  bool are_lookups_finished_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<std::function<void()>> pending_lookups_ ABSL_GUARDED_BY(mutex_);
+};
+
 // The client only resolves paths. The executor has caches of its own.
 class PrefetchExecutorTest : public ClientFixture {
  protected:
@@ -44,12 +88,18 @@ class PrefetchExecutorTest : public ClientFixture {
     return future;
   }
 
+  void LoadExtents(const std::string& path) {
+    const EntryPtr file = LookUp(path).value();
+    ASSERT_OK(catalogs_->blocking_reader().GetExtents(*file, 0, file->size));
+  }
+
   size_t CountLocalBlocks(const std::string& path) {
     return std::ranges::count_if(GetBlocks(path), [this](const BlockRef& block) {
       return blocks_->Locate(block) == BlockStore::Location::kLocal;
     });
   }
 
+  FakeTarget target_;
   ErrorLog errors_;
   ThreadPool pool_{"test", 1};
   const std::shared_ptr<CatalogCache> catalog_cache_ = std::make_shared<CatalogCache>(16 * kMiB);
@@ -120,6 +170,53 @@ TEST_F(PrefetchExecutorTest, AHintOfRangesDoesNotSuppressHintsOfOtherBlocksOfIts
 TEST_F(PrefetchExecutorTest, BatchMayBeLargerThanTheWindow) {
   ASSERT_OK(StartBatch(MakeStream({}), {MakeRange("large")}).get());
   EXPECT_GE(fetcher_->GetStatistics().fetched_bytes, 64 * kMiB);
+}
+
+TEST_F(PrefetchExecutorTest, NamesAreLookedUpAheadOfTheFetches) {
+  executor_->SetPreloadTarget(&target_);
+  const PrefetchStreamPtr stream = MakeStream({PrefetchTarget::kPageCache});
+  std::future<Status> result = StartBatch(stream, {MakeRange("large")});
+  EXPECT_TRUE(WaitUntil([&] { return target_.looked_up_bytes >= 46 * kMiB; }));
+  EXPECT_FALSE(WasRequested(GetBlocks("large").at(45 * kMiB / kBlockBytes)));
+  target_.FinishLookups();
+  EXPECT_OK(result.get());
+  EXPECT_EQ(target_.released_bytes, 64 * kMiB);
+}
+
+TEST_F(PrefetchExecutorTest, ABlockThatWaitsForTheWindowIsChargedOnce) {
+  LoadExtents("large");
+  proxy_.SetFault(FakeServer::MakeStallingFault());
+  executor_->SetPreloadTarget(&target_);
+  const PrefetchStreamPtr stream =
+      MakeStream({.target = PrefetchTarget::kPageCache, .limits = {.initial_bytes = kGiB}});
+  StartBatch(stream, {MakeRange("large", 0, 40 * kMiB)});
+  StartBatch(stream, {MakeRange("large", 39 * kMiB, kMiB)});
+  ASSERT_TRUE(WaitUntil([&] { return target_.looked_up_bytes == 41 * kMiB; }));
+  EXPECT_LT(kGiB - stream->GetAvailableBytes(), kCostPerFetchedByte * 40 * kMiB + kMiB);
+  // The read confirms that charge, so it must not also count as a miss.
+  EXPECT_EQ(executor_->ConfirmRead(*LookUp("large").value(), 39 * kMiB, 1), 0);
+}
+
+TEST_F(PrefetchExecutorTest, AFailedFetchReleasesThePagesOfWaitingSlicesWithoutRequests) {
+  LoadExtents("large");
+  proxy_.SetFault(FakeServer::MakeStatusFault(404));
+  executor_->SetPreloadTarget(&target_);
+  target_.FinishLookups();
+  const PrefetchStreamPtr stream = MakeStream({PrefetchTarget::kPageCache});
+  EXPECT_FALSE(StartBatch(stream, {MakeRange("large")}).get().ok());
+  EXPECT_GE(target_.claimed_bytes, 46 * kMiB);
+  EXPECT_EQ(target_.released_bytes, target_.claimed_bytes);
+  EXPECT_FALSE(WasRequested(GetBlocks("large").at(32 * kMiB / kBlockBytes)));
+}
+
+TEST_F(PrefetchExecutorTest, AStoredBlockLeavesTheCacheOfDecodedBlocks) {
+  executor_->SetPreloadTarget(&target_);
+  target_.FinishLookups();
+  const BlockRef block = GetBlocks("small").front();
+  ASSERT_OK(block_cache_.Decode({block, SharedBytes::FromString(std::string(kBlockBytes, 'x'))}));
+  const PrefetchStreamPtr stream = MakeStream({PrefetchTarget::kPageCache});
+  ASSERT_OK(StartBatch(stream, {MakeRange("small")}).get());
+  EXPECT_EQ(block_cache_.Find(block), nullptr);
 }
 
 TEST_F(PrefetchExecutorTest, AStreamWaitsForItsBudgetAndSparesOthers) {

@@ -29,7 +29,7 @@ struct PageRange {
   std::shared_ptr<const PreloadFile> file;
   uint64_t begin_offset = 0;
   uint64_t end_offset = 0;
-  std::vector<FileExtent> extents;  // Those that overlap the range.
+  absl::InlinedVector<FileExtent, 1> extents;  // Those that overlap the range.
   // If set, the range is one page that the job must request. StorePages passes its bytes to this
   // cache instead of the kernel, so that its blocks are decompressed only once.
   BlockCache* checkpoint_cache = nullptr;

@@ -35,6 +35,7 @@ class SliceBuilder {
       : reader_(reader), target_(target), find_fetch_unit_(find_fetch_unit) {}
 
   void AddBlock(const BlockRef& block) {
+    if (!slice.blocks.empty() && slice.blocks.back().hash == block.hash) return;
     if (!added_blocks_.insert(block.hash).second) return;
     slice.blocks.push_back(block);
     if (const BlockRef unit = find_fetch_unit_(block); added_units_.insert(unit.hash).second)

@@ -26,10 +26,9 @@ std::vector<PageRange> PageStorer::ClaimPages(const PrefetchStep& step, uint64_t
   const auto file = std::make_shared<const PreloadFile>(
       PreloadFile{step.directory, step.entry, key, step.is_file_read_whole});
   const PageTracker::Range range{key[0], offset, end_offset};
-  const bool has_inode = table_.FindNode(file->node_key) != 0;
   std::vector<PageRange> ranges;
   const MutexLock lock(mutex_);
-  if (!has_inode) tracker_.RecordEviction(range);
+  if (tracker_.IsAnyPageCached(range) && table_.FindNode(key) == 0) tracker_.RecordEviction(range);
   for (const PageTracker::Range& run : tracker_.ClaimPages(range)) {
     ranges.push_back({file, run.begin_offset, std::min(run.end_offset, step.entry->size)});
   }
@@ -48,6 +47,7 @@ void PageStorer::StorePieces(std::vector<PageRange> pieces, BlockBytesMap blocks
     const auto task = std::make_shared<Task>(Task{shared_blocks, completion});
     uint64_t task_bytes = 0;
     Hash last_hash;
+    task->pieces.reserve(std::min<size_t>(pieces.end() - piece, PreloadSlot::kMaxPieceCount));
     for (; piece != pieces.end() && task->pieces.size() < PreloadSlot::kMaxPieceCount; ++piece) {
       const BlockRef block = piece->extents.back().extent.block.value_or(BlockRef());
       if (std::exchange(last_hash, block.hash) != block.hash) {

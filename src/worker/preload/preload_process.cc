@@ -17,6 +17,7 @@
 #include "base/thread_pool.h"
 #include "base/thread_shortage.h"
 #include "worker/content/memory_budget.h"
+#include "worker/prefetch/fetch_window.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/store_task.h"
 #include "worker/privilege/credentials.h"
@@ -43,7 +44,7 @@ int GetThreadCount(PreloadTaskKind kind) {
 // The pool holds the blocks of both windows. It is a file that is mapped twice, so `ulimit`
 // applies.
 uint64_t GetBufferPoolBytes() {
-  return std::min({GetShareBytes(kFetchedBlockMemory) + GetShareBytes(kPrefetchWindowMemory),
+  return std::min({GetShareBytes(kFetchedBlockMemory) + GetMaxFetchWindowBytes(),
                    GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
 }
 

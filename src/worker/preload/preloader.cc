@@ -16,7 +16,6 @@ constexpr size_t kReadsPerTask = 16;
 // Listing this many entries with their attributes costs about as much as one lookup.
 constexpr uint64_t kEntriesPerLookup = 4;
 constexpr uint64_t kMinLookupsForListing = 2;
-constexpr uint64_t kAllEntries = UINT32_MAX;
 
 // Returns the number of entries of the directory of `steps` if it is to be listed, or if that is
 // cheaper than their lookups. Otherwise returns 0.
@@ -24,7 +23,7 @@ uint64_t ChooseListingSize(std::span<const PrefetchStep> steps) {
   uint64_t present_name_count = 0;
   const Entry* last_entry = nullptr;
   for (const PrefetchStep& step : steps) {
-    if (step.kind == PrefetchStep::Kind::kListing) return kAllEntries;
+    if (step.kind == PrefetchStep::Kind::kListing) return step.directory->name_count + 1;
     if (step.entry && std::exchange(last_entry, step.entry.get()) != step.entry.get())
       ++present_name_count;
   }
@@ -145,10 +144,12 @@ void Preloader::StorePages(const PreloadRequest& request, std::vector<PageRange>
   const auto is_loaded = [&](const FileExtent& item) {
     return !item.extent.block || blocks.contains(item.extent.block->hash);
   };
+  std::vector<PageRange> pieces = CutIntoPieces(ranges);
   std::vector<PageRange> stored_pieces;
+  stored_pieces.reserve(pieces.size());
   LookupTaskEncoder reads(tree);
   PrefetchDirectoryPtr directory;
-  for (PageRange& piece : CutIntoPieces(ranges)) {
+  for (PageRange& piece : pieces) {
     const bool has_blocks = std::ranges::all_of(piece.extents, is_loaded);
     if (has_blocks && (options_.stores_partial_pages || piece.checkpoint_cache != nullptr ||
                        piece.end_offset % getpagesize() == 0)) {

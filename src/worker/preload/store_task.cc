@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <map>
+#include <tuple>
 
 #include "base/byte_stream.h"
 #include "worker/content/memory_budget.h"
@@ -29,28 +29,54 @@ std::vector<StoredBlock> ReadBlocks(ByteReader& reader, std::string_view pool_by
   return blocks;
 }
 
-// Returns the bytes of the next extent in `record`.
-StatusOr<SharedBytes> DecodeExtent(ByteReader& record, const std::vector<StoredBlock>& blocks,
-                                   BlockCache& cache, uint64_t& decoded_bytes) {
-  const uint64_t block_number = record.ReadVarint();
-  const uint64_t offset = record.ReadVarint();
-  const uint64_t length = record.ReadVarint();
-  if (block_number == 0) return SharedBytes::FromString(std::string(length, '\0'));
-  const StoredBlock& stored = blocks.at(block_number - 1);
-  if (!stored.block.IsCompressed()) return stored.bytes.GetSlice(offset, length);
-  DecodedBlockPtr decoded = cache.Find(stored.block);
-  if (decoded == nullptr) {
-    ZENITH_ASSIGN_OR_RETURN(decoded, cache.Decode(stored));
-    decoded_bytes += stored.block.content_size;
+// Provides the content of the blocks of one task. The pieces of a block are adjacent, so it keeps
+// the last block and accesses the shared cache once per block instead of once per file.
+class ExtentDecoder {
+ public:
+  ExtentDecoder(std::vector<StoredBlock> blocks, BlockCache& cache)
+      : blocks_(std::move(blocks)), cache_(cache) {}
+  ExtentDecoder(const ExtentDecoder&) = delete;
+  ~ExtentDecoder() { ReleaseBlock(); }
+
+  // `block_number` is 0 for zeros.
+  StatusOr<SharedBytes> DecodeExtent(uint64_t block_number, uint64_t offset, uint64_t length) {
+    if (block_number == 0) return SharedBytes::FromString(std::string(length, '\0'));
+    const StoredBlock& stored = blocks_.at(block_number - 1);
+    if (!stored.block.IsCompressed()) return stored.bytes.GetSlice(offset, length);
+    if (&stored != last_block_) {
+      ReleaseBlock();
+      if ((decoded_ = cache_.Find(stored.block)) == nullptr) {
+        ZENITH_ASSIGN_OR_RETURN(decoded_, cache_.Decode(stored));
+        decoded_bytes_ += stored.block.content_size;
+      }
+      last_block_ = &stored;
+    }
+    consumed_bytes_ += length;
+    return SharedBytes{decoded_, {decoded_->content.get() + offset, length}};
   }
-  cache.Consume(stored.block, *decoded, length);
-  return SharedBytes{decoded, {decoded->content.get() + offset, length}};
-}
+
+  uint64_t decoded_bytes() const { return decoded_bytes_; }
+
+ private:
+  void ReleaseBlock() {
+    if (last_block_ == nullptr) return;
+    cache_.Consume(last_block_->block, *decoded_, std::exchange(consumed_bytes_, 0));
+    last_block_ = nullptr;
+    decoded_ = nullptr;
+  }
+
+  const std::vector<StoredBlock> blocks_;
+  BlockCache& cache_;
+  const StoredBlock* last_block_ = nullptr;
+  DecodedBlockPtr decoded_;      // The content of `last_block_`.
+  uint64_t consumed_bytes_ = 0;  // Of `last_block_`.
+  uint64_t decoded_bytes_ = 0;
+};
 
 bool WriteStoreMessage(int device_descriptor, fuse_notify_store_out store,
                        std::span<const SharedBytes> parts) {
   fuse_out_header header = {.error = FUSE_NOTIFY_STORE};
-  std::vector<iovec> vectors = {{&header, sizeof(header)}, {&store, sizeof(store)}};
+  absl::InlinedVector<iovec, 4> vectors = {{&header, sizeof(header)}, {&store, sizeof(store)}};
   for (const SharedBytes& part : parts) {
     vectors.push_back({const_cast<char*>(part.view.data()), part.view.size()});
     store.size += part.view.size();
@@ -75,44 +101,62 @@ bool CopyParts(std::span<const SharedBytes> parts, std::span<char> output) {
 
 std::vector<PageRange> CutIntoPieces(std::span<const PageRange> ranges) {
   static const uint64_t kPageBytes = getpagesize();
-  absl::flat_hash_map<Hash, size_t> ranks_by_pack;
-  std::map<std::pair<size_t, uint32_t>, std::vector<PageRange>> pieces_by_position;
+  struct Cut {
+    size_t pack_rank;
+    uint32_t pack_offset;
+    const PageRange* range;
+    uint64_t begin_offset;
+    uint64_t end_offset;
+    std::span<const FileExtent> extents;
+  };
+  absl::flat_hash_map<uint64_t, size_t> ranks_by_pack;
+  std::vector<Cut> cuts;
+  cuts.reserve(ranges.size());
   for (const PageRange& range : ranges) {
-    PageRange piece{.file = range.file,
-                    .begin_offset = range.begin_offset,
-                    .checkpoint_cache = range.checkpoint_cache};
+    uint64_t begin_offset = range.begin_offset;
+    const FileExtent* first_item = range.extents.data();
     for (const FileExtent& item : range.extents) {
-      piece.extents.push_back(item);
       const uint64_t extent_end = item.file_offset + item.extent.length;
       const uint64_t end_offset =
           extent_end >= range.end_offset ? range.end_offset : extent_end - extent_end % kPageBytes;
-      if (end_offset <= piece.begin_offset) continue;
-      piece.end_offset = end_offset;
+      if (end_offset <= begin_offset) continue;
       const BlockRef block = item.extent.block.value_or(BlockRef());
       const size_t rank =
-          ranks_by_pack.try_emplace(block.pack.hash, ranks_by_pack.size()).first->second;
-      pieces_by_position[{rank, block.pack_offset}].push_back(
-          std::exchange(piece, {range.file, end_offset}));
-      if (extent_end > end_offset) piece.extents.push_back(item);
+          ranks_by_pack.try_emplace(block.pack.hash.GetPrefix(), ranks_by_pack.size())
+              .first->second;
+      cuts.push_back(
+          {rank, block.pack_offset, &range, begin_offset, end_offset, {first_item, &item + 1}});
+      begin_offset = end_offset;
+      first_item = extent_end > end_offset ? &item : &item + 1;
     }
   }
+  std::ranges::sort(cuts, {}, [](const Cut& cut) {
+    return std::tuple(cut.pack_rank, cut.pack_offset, cut.range, cut.begin_offset);
+  });
   std::vector<PageRange> pieces;
-  for (auto& [position, group] : pieces_by_position)
-    std::ranges::move(group, std::back_inserter(pieces));
+  pieces.reserve(cuts.size());
+  for (const Cut& cut : cuts) {
+    pieces.push_back({cut.range->file,
+                      cut.begin_offset,
+                      cut.end_offset,
+                      {cut.extents.begin(), cut.extents.end()},
+                      cut.range->checkpoint_cache});
+  }
   return pieces;
 }
 
 // A task is the records of its pieces, as one string, and then its blocks. A record holds the node
-// ID, the offset, the size of the piece if it is a checkpoint or else 0, and for each extent the
-// number of its block (0 for zeros), an offset and a length. A block is its hash, its two sizes,
-// and either its offset in the pool plus 1, or 0 and its bytes. The result follows the task in the
-// slot: the pages of the checkpoints, in order.
+// ID, the offset, the size of the piece if it is a checkpoint or else 0, the number of extents, and
+// for each extent the number of its block (0 for zeros), an offset and a length. A block is its
+// hash, its two sizes, and either its offset in the pool plus 1, or 0 and its bytes. The result
+// follows the task in the slot: the pages of the checkpoints, in order.
 bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t> node_ids,
                      const BlockBytesMap& blocks, const BufferPool& pool, PreloadSlot& slot) {
   std::vector<const BlockRef*> used_blocks;
   // A raw block and a compressed one may have the same stored bytes.
   absl::flat_hash_map<std::pair<Hash, uint32_t>, size_t> block_numbers;
   const auto get_block_number = [&](const BlockRef& block) {
+    if (!used_blocks.empty() && *used_blocks.back() == block) return used_blocks.size();
     size_t& number = block_numbers[{block.hash, block.content_size}];
     if (number == 0) {
       used_blocks.push_back(&block);
@@ -124,19 +168,18 @@ bool EncodeStoreTask(std::span<const PageRange> pieces, std::span<const uint64_t
   size_t result_size = 0;
   for (size_t index = 0; index < pieces.size(); ++index) {
     const PageRange& piece = pieces[index];
-    ByteWriter record;
-    record.WriteVarint(node_ids[index]);
-    record.WriteVarint(piece.begin_offset);
-    record.WriteVarint(GetResultSize(piece));
+    const auto extents = std::span(piece.extents).first(node_ids[index] ? piece.extents.size() : 0);
+    records.WriteVarint(node_ids[index]);
+    records.WriteVarint(piece.begin_offset);
+    records.WriteVarint(GetResultSize(piece));
+    records.WriteVarint(extents.size());
     result_size += GetResultSize(piece);
-    for (const auto& [file_offset, extent] : piece.extents) {
-      if (node_ids[index] == 0) break;
+    for (const auto& [file_offset, extent] : extents) {
       const uint64_t begin_offset = std::max(piece.begin_offset, file_offset);
-      record.WriteVarint(extent.block ? get_block_number(*extent.block) : 0);
-      record.WriteVarint(extent.block_offset + (begin_offset - file_offset));
-      record.WriteVarint(std::min(piece.end_offset, file_offset + extent.length) - begin_offset);
+      records.WriteVarint(extent.block ? get_block_number(*extent.block) : 0);
+      records.WriteVarint(extent.block_offset + (begin_offset - file_offset));
+      records.WriteVarint(std::min(piece.end_offset, file_offset + extent.length) - begin_offset);
     }
-    records.WriteString(record.bytes());
   }
   ByteWriter header;
   header.WriteString(records.bytes());
@@ -181,21 +224,24 @@ void RunStoreTask(PreloadSlot& slot, std::string_view pool_bytes, int device_des
                   BlockCache& cache) {
   ByteReader task(slot.GetBytes());
   ByteReader records(task.ReadString());
-  const std::vector<StoredBlock> blocks = ReadBlocks(task, pool_bytes);
+  ExtentDecoder decoder(ReadBlocks(task, pool_bytes), cache);
   std::span<char> result = std::span(slot.data).subspan(slot.size);
   for (size_t index = 0; records.remaining_size() > 0; ++index) {
     std::atomic<PieceState>& state = slot.piece_states.at(index);
-    ByteReader record(records.ReadString());
     fuse_notify_store_out store = {};
-    store.nodeid = record.ReadVarint();
-    store.offset = record.ReadVarint();
-    const std::span<char> checkpoint_page = result.first(record.ReadVarint());
+    store.nodeid = records.ReadVarint();
+    store.offset = records.ReadVarint();
+    const std::span<char> checkpoint_page = result.first(records.ReadVarint());
     result = result.subspan(checkpoint_page.size());
-    std::vector<SharedBytes> parts;
-    while (state == PieceState::kQueued && record.remaining_size() > 0) {
-      const StatusOr<SharedBytes> part = DecodeExtent(record, blocks, cache, slot.decoded_bytes);
+    absl::InlinedVector<SharedBytes, 2> parts;
+    for (uint64_t extent_count = records.ReadVarint(); extent_count > 0; --extent_count) {
+      const uint64_t block_number = records.ReadVarint();
+      const uint64_t offset = records.ReadVarint();
+      const uint64_t length = records.ReadVarint();
+      if (state != PieceState::kQueued) continue;
+      StatusOr<SharedBytes> part = decoder.DecodeExtent(block_number, offset, length);
       if (!part.ok()) state = PieceState::kCancelled;
-      parts.push_back(part.value_or(SharedBytes()));
+      parts.push_back(std::move(part).value_or(SharedBytes()));
     }
     if (state != PieceState::kQueued) continue;
     if (!checkpoint_page.empty()) {
@@ -207,6 +253,7 @@ void RunStoreTask(PreloadSlot& slot, std::string_view pool_bytes, int device_des
       state = PieceState::kStored;
     }
   }
+  slot.decoded_bytes = decoder.decoded_bytes();
 }
 
 }  // namespace zenith
