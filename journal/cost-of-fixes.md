@@ -72,3 +72,16 @@ These costs follow from the code, and were not timed unless a figure is given.
 | [Transferred files](bugs/htcondor-transferred-executable-mixes-revisions.md) | One `zenith run` for each transferred `directory/` of a mount, and for each ambiguous copy |
 | [Short start fragments](bugs/purge-misses-short-start-fragment.md#fragments-of-under-16-bytes) | A whole chunk in the start pack in place of under 16 bytes |
 | [Overlays in `usage`](bugs/usage-misses-overlay.md) | `df` of a release counts as its use |
+
+## Signed heartbeats, and the replicas' search for decay
+
+Three alternating runs with three replicas on loopback, on a machine with other load, showed no cost above the noise:
+
+| Operation, ms | Before | After |
+|---|---|---|
+| Publish of 10,000 files, 80 MB | 420–468 | 435–469 |
+| Publish of one file, median of 21 | 56–118 | 42–55 |
+| A new tag of that tree, median of 11 | 44–52 | 31–42 |
+
+All packs were recently hashed. A change that names older ones is confirmed [up to 2 s later](bugs/replica-confirms-decayed-pack.md), which was not timed. `profile delete`, and a `purge`
+that finds none to report, need a quorum. After a takeover, a change of the signing key [can need a review](bugs/thief-takes-over-without-review.md).

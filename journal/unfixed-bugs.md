@@ -17,8 +17,8 @@ Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures
 
 | Bug | State |
 |---|---|
-| Unsigned confirmations, a redirected new replica, reused revision numbers, a decayed pack, forged statuses and heartbeats, no review after a takeover | [Designs only](remaining-trust-in-servers.md). Nothing was built, so none has had a real attempt. |
-| A proxy without `--trust` follows anybody's purge; an unsigned `gc` report | Not attempted. A forged purge revision now also persists in the cache's `purge-revisions`. |
+| Unsigned confirmations, a redirected new replica, an isolated mirror, no review of a revision forged at the replicas' upstream | [Attempts failed](remaining-trust-in-servers.md). |
+| Numbers reused after a reboot, forged statuses to a mirror or an emptied replica, an unsigned `gc` report | [No node has the evidence](remaining-trust-in-servers.md). |
 | A symlink beyond the top million entries that passes another distant one | [The index](link-index.md) covers all others. |
 | A stale link count | It needs a new format. |
 | HTCondor's `PostCmd` and `STARTD.STARTER` if the local configuration is a command; transferred files of a revision that the worker lacks or has passed | Fixed in part; their bug files have the attempts. |
@@ -41,7 +41,6 @@ after 256 later publishes, which five attempts did not reproduce.
 
 ## Seen, and left alone
 
-- A forged format version or purge list survives the procedure for a stolen signing key.
 - A running mount of 0.5.0 can move the first mount of its cache forward when that is mounted again.
 - `zenith run` prints no warning on a mount that can adopt nothing. Its status and probe show it.
 - A publish that a guard refuses after the upload leaves its content on the servers until `gc`.

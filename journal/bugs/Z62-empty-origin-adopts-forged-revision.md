@@ -21,7 +21,7 @@ A rule that rejects the revision in one history loses a confirmed publish in the
 
 ## Failed attempts
 
-None was built. Publishers' signatures in each revision would change the format, and move the problem to their keys. Demanding `--accept-recovered`
+[One was built later](../remaining-trust-in-servers.md), and [a thief's takeover](thief-takes-over-without-review.md) is now recognized. Publishers' signatures in each revision would change the format, and move the problem to their keys. Demanding `--accept-recovered`
 after every such recovery would still adopt and serve the revision. It would also refuse the repetition of a lost revocation, which must come first
 after the loss of a disk, and for an empty directory it could name no narrower range than the whole history. docs/recovery.md tells the operator to
 inspect the log after a theft.

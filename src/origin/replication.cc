@@ -365,6 +365,7 @@ StatusOr<std::unique_ptr<Replication>> Replication::Start(Repository* repository
       .allows_unverified_replicas = options.allow_unverified_replicas,
       .accepted_revision = options.accepted_revision,
       .is_standby = options.is_standby,
+      .upstream_urls = options.upstream_urls,
       .takeover_timeout = options.takeover_timeout,
       .was_demoted = options.was_demoted,
       .is_restored_copy = repository->IsRestoredCopy(),

@@ -149,6 +149,7 @@ StatusOr<EpochOffer> VerifyEpochOffer(std::string_view message, Repository& repo
                      MakeKeyListLoader(payload.at("key_lists"), repository.objects())));
     ZENITH_ASSIGN_OR_RETURN(EpochOffer offer, DecodeRecord(payload));
     offer.key_list = manifest.key_list.hash;
+    offer.signer = envelope.signer;
     if (!offer.repository) offer.repository = RepositoryIdentity{manifest.repository_name};
     offer.admitted_instance = payload.at("admitted_instance").get<std::string>();
     offer.replica_names = payload.value("replica_names", ReplicaNames());

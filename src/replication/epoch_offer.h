@@ -22,6 +22,7 @@ struct EpochOffer {
   std::optional<RepositoryIdentity> repository;
   ReplicaNames replica_names;
   std::string origin_url;  // See NodeRecord.
+  PublicKey signer;        // Set by the replica's verification.
   // The origin's driver adds these two. An origin up to 0.5.0 sends neither.
   std::optional<PublicKey> heartbeat_key;  // Of the origin's process.
   std::vector<PublicKey> replica_keys;     // See NodeRecord.

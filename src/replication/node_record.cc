@@ -34,11 +34,14 @@ StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
   ZENITH_ASSIGN_OR_RETURN(record.phase, DecodeName<SyncPhase>(value.at("phase"), kPhaseNames));
   value.at("replica_names").get_to(record.replica_names);
   record.origin_url = value.value("origin_url", "");
+  record.followed_origins = value.value("followed_origins", FollowedOrigins());
   record.confirmed_revision = DecodeNumber(value.at("confirmed_revision"));
   value.at("requires_signatures").get_to(record.requires_signatures);
   if (value.contains("review")) {
     record.review = {DecodeNumber(value.at("review").at("own_revision")),
-                     DecodeNumber(value.at("review").at("recovered_revision"))};
+                     DecodeNumber(value.at("review").at("recovered_revision")),
+                     value.at("review").value("changes_format_version", false),
+                     value.at("review").value("changes_purge_list", false)};
   }
   if (value.contains("standby_cause")) {
     ZENITH_ASSIGN_OR_RETURN(
@@ -69,6 +72,7 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
   if (record.own_lifetime_seconds) value["own_lifetime"] = *record.own_lifetime_seconds;
   if (record.key_list) value["key_list"] = record.key_list->ToHex();
   if (!record.origin_url.empty()) value["origin_url"] = record.origin_url;
+  if (!record.followed_origins.empty()) value["followed_origins"] = record.followed_origins;
   if (record.standby_cause != StandbyCause::kNone) {
     value["standby_cause"] = kStandbyCauseNames[static_cast<size_t>(record.standby_cause)];
   }
@@ -76,7 +80,9 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
   AddReplicaKeys(record.replica_keys, value);
   if (record.review) {
     value["review"] = {{"own_revision", record.review->own_revision},
-                       {"recovered_revision", record.review->recovered_revision}};
+                       {"recovered_revision", record.review->recovered_revision},
+                       {"changes_format_version", record.review->changes_format_version},
+                       {"changes_purge_list", record.review->changes_purge_list}};
   }
   const std::string body = SerializeJson(value) + "\n";
   return MakeHeader(body) + body;

@@ -31,11 +31,15 @@ enum class StandbyCause {
   kReplacement,  // Another origin has replaced it. --promote turns this into kOption.
 };
 
-// Revisions that an origin with an intact directory has found on its replicas. Its device was then
-// rolled back, a second origin has run, or the signing key is stolen.
+// Revisions that an origin with an intact directory has found on its replicas, or that those may
+// have from an unknown origin. Its device was then rolled back, a second origin has run, or the
+// signing key is stolen.
 struct PendingReview {
   uint64_t own_revision = 0;
   uint64_t recovered_revision = 0;
+  // A rollback undoes neither of these.
+  bool changes_format_version = false;
+  bool changes_purge_list = false;
   bool operator==(const PendingReview&) const = default;
 };
 
@@ -76,6 +80,8 @@ struct NodeRecord {
   // The keys of which the origin of `epoch` requires one in each status. Unless this is empty, that
   // origin signs its own status too, and a starting replica ignores unsigned statuses.
   std::vector<PublicKey> replica_keys;
+  // Each `origin_url` so far under the latest signing key. No offer under that key removes one.
+  FollowedOrigins followed_origins;
   ReplicaUrls discovered_urls;  // The confirming replicas, as other nodes know them from an epoch.
 };
 

@@ -31,6 +31,7 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   status.name = value.value("name", "");
   status.replica_names = value.value("replica_names", status.replica_names);
   status.origin_url = value.value("origin_url", "");
+  status.followed_origins = value.value("followed_origins", FollowedOrigins());
   if (value.contains("origin_silence_ms")) {
     status.origin_silence = std::chrono::milliseconds(value.at("origin_silence_ms").get<int32_t>());
   }
@@ -99,6 +100,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   if (!status.name.empty()) value["name"] = status.name;
   if (!status.replica_names.empty()) value["replica_names"] = status.replica_names;
   if (!status.origin_url.empty()) value["origin_url"] = status.origin_url;
+  if (!status.followed_origins.empty()) value["followed_origins"] = status.followed_origins;
   if (status.origin_silence) value["origin_silence_ms"] = status.origin_silence->count();
   if (status.is_stale) value["stale"] = true;
   if (status.is_epoch_unverified) value["unverified_epoch"] = true;

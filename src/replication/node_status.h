@@ -24,6 +24,9 @@ using ReplicaUrls = std::vector<std::string>;
 // By URL, the name of the replica that confirms there.
 using ReplicaNames = std::map<std::string, std::string>;
 
+// By URL, the signing key, in hexadecimal, of the offer that has told a replica to follow that URL.
+using FollowedOrigins = std::map<std::string, std::string>;
+
 // What a node last heard from one of its upstreams or, for an origin, its replicas.
 struct PeerStatus {
   std::string url;
@@ -46,7 +49,8 @@ struct NodeStatus {
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
   std::string name;                       // Of a replica: its --url, or its host name and port.
   ReplicaNames replica_names;
-  std::string origin_url;  // Of a replica. See NodeRecord.
+  std::string origin_url;            // Of a replica. See NodeRecord.
+  FollowedOrigins followed_origins;  // Likewise.
   // Of a replica after 0.4.0. See GetOriginSilence.
   std::optional<std::chrono::milliseconds> origin_silence;
 

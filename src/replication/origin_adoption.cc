@@ -131,11 +131,10 @@ Status Recovery::StartAdoption() {
                                    ? review.has_value()
                                    : origin_.is_intact && state_.own_epoch &&
                                          status.revision >= state_.own_epoch->first_revision;
-    if (!is_unexpected || !CanAdopt(transition_.head(), status)) continue;
-    RecordOwnLifetime(transition_);
-    if (!review) review = {GetHeadRevision().value_or(0), 0};
-    review->own_revision = std::min(review->own_revision, GetHeadRevision().value_or(0));
-    review->recovered_revision = std::max(review->recovered_revision, *status.revision);
+    if (!CanAdopt(transition_.head(), status)) continue;
+    if (!is_unexpected && !HasFollowedUnknownOrigin(origin_, status)) continue;
+    if (!is_unexpected && origin_.url.empty()) return UnavailableError("the server is starting");
+    AddToReview(transition_, status);
   }
   const NodeRecord& stored = origin_.core.stored_record;
   if (!review || (review == stored.review &&

@@ -285,13 +285,26 @@ bool IsConfirmed(const OriginState& state, uint64_t revision) {
 
 Status CheckNoReviewIsPending(const NodeRecord& record) {
   if (!record.review) return OkStatus();
+  const PendingReview& review = *record.review;
+  std::string lasting_changes;
+  if (review.changes_format_version) lasting_changes = "format version";
+  if (review.changes_purge_list) {
+    lasting_changes += lasting_changes.empty() ? "purge list" : " and the purge list";
+  }
+  if (!lasting_changes.empty()) {
+    lasting_changes = fmt::format(
+        ". Those revisions have also changed the {}, which a rollback keeps; if that is forged, "
+        "restore the saved manifest instead",
+        lasting_changes);
+  }
   return FailedPreconditionError(
       "the origin's directory ended at revision {0}, but its replicas had revision {1}, which may "
       "be forged with a stolen signing key. Before changing signing keys, review `zenith log`, "
-      "`zenith diff` and the tags, run `zenith rollback --force` to {0} if they are not genuine, "
+      "`zenith diff` and the tags, run `zenith rollback --force` to {3} if they are not genuine, "
       "and restart the origin with --accept-recovered {1} and with the old key as a second --key. "
-      "recovery.md explains how to detect a forged history",
-      record.review->own_revision, record.review->recovered_revision);
+      "recovery.md explains how to detect a forged history{2}",
+      review.own_revision, review.recovered_revision, lasting_changes,
+      review.own_revision > 0 ? std::to_string(review.own_revision) : "the last genuine revision");
 }
 
 void AddStatus(const OriginState& state, NodeStatus& status) {

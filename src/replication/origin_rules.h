@@ -39,8 +39,12 @@ bool AdvanceRecovery(OriginState& state, Transition& transition);
 
 // False if the manifest of `status` is not above `head`, or the key list of `head` rules it out.
 bool CanAdopt(const RepositoryHead* head, const NodeStatus& status);
-// Call before the adoption of a revision that needs a review, which does not show the lifetime.
-void RecordOwnLifetime(Transition& transition);
+// Whether an offer under the key of its manifest has made the replica follow a URL that is neither
+// this server's nor one of its upstreams. Without access to a server or its traffic, a thief of the
+// signing key has no other way to deliver a revision.
+bool HasFollowedUnknownOrigin(const OriginState& state, const NodeStatus& status);
+// Call before the adoption of the manifest of `status`, if that needs a review.
+void AddToReview(Transition& transition, const NodeStatus& status);
 // Removes the manifests that no origin has issued from `state.recovery->query`, or else their whole
 // responses.
 void RejectForgedRevisions(OriginState& state, Transition& transition);

@@ -17,6 +17,7 @@ struct OriginConfig {
   bool allows_unverified_replicas = false;
   std::optional<uint64_t> accepted_revision;  // The operator has reviewed those up to it.
   bool is_standby = false;  // It yields to any other origin, and takes over once that is lost.
+  std::vector<std::string> upstream_urls;
   Duration takeover_timeout = kDefaultTakeoverTimeout;
 
   bool was_demoted = false;  // See OriginState::is_demoted.

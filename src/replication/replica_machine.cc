@@ -236,6 +236,7 @@ void AddStatus(const ReplicaState& state, NodeStatus& status) {
   status.replica_urls = stored.epoch ? stored.replica_urls : state.core.record.discovered_urls;
   status.replica_names = stored.replica_names;
   status.origin_url = stored.origin_url;
+  status.followed_origins = state.core.record.followed_origins;
   status.is_voter = state.admitted_urls && status.is_serving && state.is_store_checked;
   status.is_list_changing = !state.admitted_urls ||
                             !std::ranges::is_permutation(*state.admitted_urls, status.replica_urls);

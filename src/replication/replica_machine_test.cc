@@ -76,5 +76,22 @@ TEST_F(ReplicaMachineTest, IgnoresUnsignedAndReplayedHeartbeatsOnceAnOfferNamesA
   EXPECT_TRUE(is_accepted({epoch_.id, key, 6}));
 }
 
+TEST_F(ReplicaMachineTest, ReportsEachFollowedOriginUntilAnotherKeyNamesOne) {
+  const auto follow = [&](const std::string& url, const PublicKey& signer) {
+    HandleEvent(state_, OfferReceived{1, {.epoch = epoch_, .origin_url = url, .signer = signer}},
+                {});
+    HandleEvent(state_, RecordStored(), {});
+    NodeStatus status;
+    AddStatus(state_, status);
+    return status.followed_origins;
+  };
+  const PublicKey stolen_key = PrivateKey::Generate().public_key();
+  EXPECT_EQ(follow("http://thief", stolen_key).size(), 1);
+  EXPECT_EQ(follow("", stolen_key).size(), 1);
+  EXPECT_EQ(follow("http://standby", stolen_key).size(), 2);
+  EXPECT_THAT(follow("http://origin", PrivateKey::Generate().public_key()),
+              testing::ElementsAre(testing::Key("http://origin")));
+}
+
 }  // namespace
 }  // namespace zenith::replication

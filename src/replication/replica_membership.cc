@@ -8,6 +8,16 @@ namespace {
 
 using OfferStep = ReplicaState::OfferStep;
 
+// With that many, at least one is unknown to every origin.
+constexpr size_t kMaxFollowedOriginCount = 64;
+
+void RecordFollowedOrigin(FollowedOrigins& origins, const EpochOffer& offer) {
+  if (offer.origin_url.empty()) return;
+  const std::string signer = offer.signer.ToHex();
+  std::erase_if(origins, [&](const auto& entry) { return entry.second != signer; });
+  if (origins.size() < kMaxFollowedOriginCount) origins.emplace(offer.origin_url, signer);
+}
+
 // Changes the record, and returns whether it now holds the epoch of `offer`.
 StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer, MonotonicTime now) {
   NodeRecord& record = state.core.record;
@@ -32,6 +42,7 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer, Monoton
   }
   record.replica_names = offer.replica_names;
   record.origin_url = offer.origin_url;
+  RecordFollowedOrigin(record.followed_origins, offer);
   record.replica_keys = offer.replica_keys;
   if (std::exchange(state.heartbeat_key, offer.heartbeat_key) != offer.heartbeat_key) {
     state.heartbeat_sequence_number = 0;

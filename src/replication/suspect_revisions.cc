@@ -31,10 +31,29 @@ bool CanAdopt(const RepositoryHead* head, const NodeStatus& status) {
           manifest.key_list_number > head->key_list.number);
 }
 
-void RecordOwnLifetime(Transition& transition) {
-  std::optional<uint64_t>& lifetime_seconds = transition.record().own_lifetime_seconds;
-  if (!lifetime_seconds && transition.head() != nullptr)
-    lifetime_seconds = transition.head()->manifest.lifetime_seconds;
+bool HasFollowedUnknownOrigin(const OriginState& state, const NodeStatus& status) {
+  // --standby declares that there is another origin, and only --upstream says which.
+  if (state.config.is_standby && state.config.upstream_urls.empty()) return false;
+  return std::ranges::any_of(status.followed_origins, [&](const auto& entry) {
+    const auto& [url, signer] = entry;
+    return signer == status.decoded_manifest.signing_key.ToHex() && url != state.url &&
+           std::ranges::count(state.config.upstream_urls, url) == 0;
+  });
+}
+
+void AddToReview(Transition& transition, const NodeStatus& status) {
+  NodeRecord& record = transition.record();
+  const uint64_t head_revision = transition.GetHeadRevision().value_or(0);
+  PendingReview& review = record.review ? *record.review : record.review.emplace();
+  if (review.recovered_revision == 0 || head_revision < review.own_revision) {
+    review.own_revision = head_revision;
+  }
+  review.recovered_revision = std::max(review.recovered_revision, *status.revision);
+  if (transition.head() == nullptr) return;
+  const Manifest& own = transition.head()->manifest;
+  if (!record.own_lifetime_seconds) record.own_lifetime_seconds = own.lifetime_seconds;
+  review.changes_format_version |= status.decoded_manifest.format_version != own.format_version;
+  review.changes_purge_list |= status.decoded_manifest.purge_list != own.purge_list;
 }
 
 void RejectForgedRevisions(OriginState& state, Transition& transition) {
