@@ -18,6 +18,7 @@ from test_replay_counts import (  # noqa: F401
     KIB,
     LAN_BYTES,
     MIB,
+    MISSES,
     PRELOADED_BYTES,
     check_files,
     format_reads,
@@ -176,6 +177,27 @@ def test_a_dense_job_gets_packages_before_it_enters_them(cluster):
     read_count = wait_for_final_value(mount, KERNEL_READS)
     check_files(mount, contents, merge_packages(packages[6:]))
     assert mount.get_metric(KERNEL_READS) - read_count < 10 or is_throttled(mount)
+
+
+def test_libraries_that_a_subtree_load_has_skipped_are_read_ahead(cluster):
+    """The load omits large libraries, and the first three then show that the job reads them."""
+    packages = generate_packages(3, 2 * KIB)
+    library_bytes = 4 * MIB
+    libraries = {(name := f"lib/package002/part0/lib{index}.so"):
+                 generate_content(name, library_bytes) for index in range(6)}
+    contents = publish_without_history(cluster, [*packages, libraries])
+    mount = cluster.start_mount("--no-trace-reports")
+    for package in packages:
+        read_package(mount, contents, list(package))
+    *first_names, last_name = libraries
+    check_files(mount, contents, first_names)
+    for offset in range(0, library_bytes // 4, BLOCK_BYTES // 2):
+        read_page(mount, last_name, offset)
+        wait_for_idle_replay(mount)
+    miss_count = mount.get_metric(MISSES)
+    for offset in range(library_bytes // 4, library_bytes // 2, BLOCK_BYTES // 2):
+        read_page(mount, last_name, offset)
+    assert mount.get_metric(MISSES) == miss_count or is_throttled(mount)
 
 
 def test_a_job_that_stops_reading_densely_wastes_a_bounded_amount(cluster):

@@ -36,9 +36,10 @@ inline constexpr uint64_t kSlowLinkLookaheadBytes = 8 * kMiB;
 // For the surroundings of a miss.
 inline constexpr WasteBudget::Limits kNearbyLimits{.initial_bytes = 168 * kMiB,
                                                    .waste_ratio = 0.95};
-// For the order of a trace. It leaves the rest of the budget to the surroundings of misses.
+// For the order of a trace. It leaves the rest of the budget to the surroundings of misses. A lower
+// ratio stalls a job that uses only a part of its traces; see journal/unseen-jobs.md.
 inline constexpr WasteBudget::Limits kOrderedLimits{.initial_bytes = 144 * kMiB,
-                                                    .waste_ratio = 0.85};
+                                                    .waste_ratio = kNearbyLimits.waste_ratio};
 // A job that misses in distant packages follows no trace's order. That order then leaves even more
 // of the budget to the packages that the job enters.
 inline constexpr uint64_t kReservedBytesPerDistantMiss = 48 * kMiB;

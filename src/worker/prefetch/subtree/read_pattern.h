@@ -17,9 +17,10 @@ struct ReadPattern {
     return file.size >= kMinLargeFileBytes && MayBeElfFile(file);
   }
   // True if the job, should it open `entry`, is expected to read all of it.
-  bool IsReadWhole(const Entry& entry) const {
+  bool IsReadWhole(const Entry& entry) const { return IsReadWhole(entry, reads_binaries_whole); }
+  static bool IsReadWhole(const Entry& entry, bool includes_large_binaries) {
     return entry.is_file() && entry.size > 0 && entry.size <= kMaxWholeFileBytes &&
-           (reads_binaries_whole || !IsLargeBinary(entry));
+           (includes_large_binaries || !IsLargeBinary(entry));
   }
 
   std::atomic<bool> is_dense = false;      // It reads most files of the packages that it enters.

@@ -65,8 +65,7 @@ bool SubtreeLoader::ObserveRead(const Access& read, bool is_traced) {
   if (read.is_direct) return false;  // Such a reader gains nothing from the page cache.
   const size_t separator = read.path.rfind('/');
   const std::string_view path = read.path.substr(0, separator == read.path.npos ? 0 : separator);
-  const bool is_read_whole = options_.pattern->IsReadWhole(*read.entry);
-  if (is_read_whole && walked_->Contains(path)) {
+  if (walked_->ContainsFile(path, *read.entry)) {
     // The job has overtaken a load, which may add its watch before or after this read.
     if (read.offset == 0 && MarkCounted(path, read.entry->name)) CountReads(path, 1, is_traced);
     return true;
@@ -76,7 +75,8 @@ bool SubtreeLoader::ObserveRead(const Access& read, bool is_traced) {
   const Ancestors ancestors = CountReads(path, 1, is_traced);
   if (is_traced) return false;
   LoadRestOfSubtree(ancestors);
-  return TryLoadEnteredSubtree(ancestors) && is_read_whole;
+  return TryLoadEnteredSubtree(ancestors) && !walked_->Contains(path) &&
+         options_.pattern->IsReadWhole(*read.entry);
 }
 
 void SubtreeLoader::ObserveHiddenAccesses(const PrefetchDirectory& directory,
@@ -175,10 +175,8 @@ void SubtreeLoader::ExtendDistantLoad(const Ancestors& ancestors, uint64_t used_
   if (found == ancestors.end()) return;
   Directory& directory = **found;
   std::shared_ptr<Load>& load = directory.distant_load;
-  const bool is_cold = context_.executor().site().IsCold();
-  if (load == nullptr || (is_cold && load->stream.lock() != hint_stream_)) {
-    if (load != nullptr) load->remaining_bytes = 0;
-    load = StartLoad(directory, is_cold ? hint_stream_ : catalog_stream_,
+  if (load == nullptr) {
+    load = StartLoad(directory, hint_stream_,
                      static_cast<int64_t>(kDistantBytesPerUsedByte * directory.used_bytes));
     return;
   }
@@ -221,7 +219,6 @@ void SubtreeLoader::ContinueLoad(const std::shared_ptr<Load>& load) {
     const Status status = load->walk.TakeSteps(reader, unused_bytes, batch.steps);
     if (batch.steps.empty()) return status;
     load->remaining_bytes -= kBatchBytes - unused_bytes;
-    if (stream->target == PrefetchTarget::kWorker) batch.steps.clear();
     batch.on_started = [load] { ContinueLoad(load); };
     load->context.executor().Submit(stream, std::move(batch));
     return OkStatus();

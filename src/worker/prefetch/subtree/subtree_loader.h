@@ -10,7 +10,7 @@ namespace zenith {
 // It counts the files that a job has read below each directory, and has three rules:
 // - If the job has read most of several children of a directory, the next child that it enters
 //   is loaded whole.
-// - That directory's other catalogs are fetched, and at a cold site its packs are hinted, in
+// - That directory's other catalogs are fetched, and its packs are hinted, in
 //   proportion to what the job has used of those children.
 // - Once the job has read half of a subtree without a trace, or an eighth of such a directory, the
 //   rest follows as the budget grows.
@@ -48,7 +48,7 @@ class SubtreeLoader {
     uint32_t dense_child_count = 0;
     bool is_loaded_on_entry = false;
     bool is_rest_loaded = false;
-    std::shared_ptr<Load> distant_load;  // Of `hint_stream_` or `catalog_stream_`.
+    std::shared_ptr<Load> distant_load;  // Of `hint_stream_`.
   };
   using Ancestors = std::vector<std::shared_ptr<Directory>>;  // The root first.
 
@@ -72,8 +72,6 @@ class SubtreeLoader {
   const PrefetchStreamPtr entry_stream_;
   const PrefetchStreamPtr rest_stream_;
   const PrefetchStreamPtr hint_stream_ = MakeStream({PrefetchTarget::kSite});
-  // Its loads submit no steps, so they fetch only catalogs.
-  const PrefetchStreamPtr catalog_stream_ = MakeStream({PrefetchTarget::kWorker});
   const std::shared_ptr<WalkedDirectories> walked_ = std::make_shared<WalkedDirectories>();
   RecentMap<size_t, std::shared_ptr<Directory>> directories_{1024};  // By a hash of the path.
   RecentSet<size_t> counted_files_{4096};                            // Likewise.

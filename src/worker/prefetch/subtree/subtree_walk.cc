@@ -14,14 +14,20 @@ constexpr uint64_t kMinEntryBytes = 2 * kKiB;
 
 }  // namespace
 
-void WalkedDirectories::Insert(std::string_view path) {
+void WalkedDirectories::Insert(std::string_view path, bool has_large_binaries) {
   const MutexLock lock(mutex_);
-  path_hashes_.Insert(absl::HashOf(path));
+  directories_.InsertOrAssign(absl::HashOf(path), has_large_binaries);
 }
 
 bool WalkedDirectories::Contains(std::string_view path) const {
   const MutexLock lock(mutex_);
-  return path_hashes_.Contains(absl::HashOf(path));
+  return directories_.Contains(absl::HashOf(path));
+}
+
+bool WalkedDirectories::ContainsFile(std::string_view path, const Entry& file) const {
+  const MutexLock lock(mutex_);
+  const bool* has_large_binaries = directories_.Find(absl::HashOf(path));
+  return has_large_binaries != nullptr && ReadPattern::IsReadWhole(file, *has_large_binaries);
 }
 
 SubtreeWalk::SubtreeWalk(std::string path, const Entry& directory,
@@ -66,15 +72,16 @@ uint64_t SubtreeWalk::VisitListing(const Item& item, std::vector<PrefetchStep>& 
   const size_t first_child_index = stack_.size();
   for (const Shard& child : listing->shards())
     stack_.push_back({directory, listing, &child, is_first && stack_.size() == first_child_index});
+  const bool reads_binaries_whole = pattern_->reads_binaries_whole;
   if (is_first && listing->shards().empty()) {
-    walked_->Insert(directory->path);
+    walked_->Insert(directory->path, reads_binaries_whole);
     steps.push_back({PrefetchStep::Kind::kListing, directory});
   }
   uint64_t byte_count = 0;
   for (const Entry& entry : listing->entries()) {
     if (entry.is_directory())
       PushDirectory(directory->path + (directory->path.empty() ? "" : "/") + entry.name, entry);
-    const bool is_taken = pattern_->IsReadWhole(entry);
+    const bool is_taken = ReadPattern::IsReadWhole(entry, reads_binaries_whole);
     if (is_taken) steps.push_back(MakeWholeFileStep(directory, {listing, &entry}));
     byte_count += std::max(is_taken ? entry.size : 0, kMinEntryBytes);
   }

@@ -10,12 +10,15 @@ namespace zenith {
 // The directories whose steps the walks of one job have taken. Thread-safe.
 class WalkedDirectories {
  public:
-  void Insert(std::string_view path);
+  void Insert(std::string_view path, bool has_large_binaries);
   bool Contains(std::string_view path) const;
+  // True if a walk has taken the step of `file`, which is in the directory at `path`.
+  bool ContainsFile(std::string_view path, const Entry& file) const;
 
  private:
   mutable Mutex mutex_;
-  RecentSet<size_t> path_hashes_ ABSL_GUARDED_BY(mutex_){1 << 17};
+  // By a hash of the path: ReadPattern::reads_binaries_whole at the time of the walk.
+  mutable RecentMap<size_t, bool> directories_ ABSL_GUARDED_BY(mutex_){1 << 17};
 };
 
 // Visits directories depth first, which is the order of their packs. Its memory follows the depth
