@@ -19,10 +19,13 @@ from harness.traces import (
     wait_for_release,
 )
 
+PUSHED_BYTES = "zenith_proxy_pushed_bytes_total"
 REPLAYS = "zenith_client_profile_replays_total"
 # With these random names, a bundle exceeds kMinProvisionalBundleBytes.
-JOB_FILES = [f"lib{index % 10}/{random.Random(index).randbytes(60).hex()}" for index in range(1500)]
+JOB_FILES = [f"{'abcdefghij'[index % 10]}lib2/{random.Random(index).randbytes(60).hex()}"
+             for index in range(1500)]
 MAX_PAGE_RELEASES = 128
+PUSH_ENTRY = ".zenith-push"
 
 
 def make_release(seed):
@@ -78,7 +81,8 @@ def check_replay(mount, release):
 
 def publish_successor(site, release):
     site.replicas[0].wait_for_revision(site.publish(make_release(2), f"/{release}")["revision"])
-    return wait_for_release(site, f"/{release}", server=site.replicas[0])
+    wait_for_release(site, f"/{release}/{PUSH_ENTRY}", server=site.replicas[0])
+    return list_releases(site, site.replicas[0])[f"/{release}"]
 
 
 @pytest.mark.sanitizers
@@ -104,12 +108,36 @@ def test_a_release_in_a_crowded_directory_has_traces_at_once(site):
         check_replay(site.start_mount("--no-trace-reports"), "app/v2")
 
 
-def test_unrelated_software_gets_no_entry_and_no_push_starts_before_a_job(site):
+def test_unrelated_software_gets_no_entry(site):
     with stall_inheritance(site.origin):
         site.publish({"bin/gcc": "gcc", "lib/libgcc.so": "library"}, "/app/v3")
         publish_successor(site, "app/v2")
-        assert set(list_releases(site)) == {"/app/v1", "/app/v2"}
-        assert set(list_pushes(site.proxies[0])) == {"/app/v1"}
+        assert set(list_releases(site)) == {"/app/v1", "/app/v2", f"/app/v2/{PUSH_ENTRY}"}
+    wait_until(lambda: set(list_releases(site, site.replicas[0])) == {"/app/v1", "/app/v2"})
+
+
+@pytest.mark.parametrize("release", ["app/v2", "app/v1"])
+def test_a_site_fetches_the_new_content_before_the_inheritance_ends(site, release):
+    proxy = site.proxies[0]
+    # The directories are renamed, and the files have another size.
+    contents = {name.replace("lib2", "lib3"): f"rebuilt {name}" for name in JOB_FILES}
+    with stall_inheritance(site.origin):
+        site.publish(contents, f"/{release}", "--force")
+        push = wait_for_push(site, proxy, f"/{release}/{PUSH_ENTRY}")
+        assert set(list_pushes(proxy)) == {"/app/v1", f"/{release}/{PUSH_ENTRY}"}
+        pushed_bytes = proxy.get_metric(PUSHED_BYTES)
+    wait_for_release(site, f"/{release}", lambda item: item["predecessor"])
+    assert wait_for_push(site, proxy, f"/{release}")["total_bytes"] == push["total_bytes"] > 0
+    assert proxy.get_metric(PUSHED_BYTES) == pushed_bytes
+
+
+def test_the_first_job_of_another_site_starts_the_push_of_the_new_content(site):
+    with stall_inheritance(site.origin):
+        publish_successor(site, "app/v2")
+        proxy = site.start_proxy()
+        check_replay(site.start_mount("--no-trace-reports", proxies=[proxy]), "app/v2")
+        wait_for_push(site, proxy, f"/app/v2/{PUSH_ENTRY}")
+        assert set(list_pushes(proxy)) == {f"/app/v2/{PUSH_ENTRY}"}
 
 
 def test_an_origin_that_is_killed_during_the_inheritance_repeats_it(site):
@@ -123,12 +151,13 @@ def test_an_origin_that_is_killed_during_the_inheritance_repeats_it(site):
 
 
 @pytest.mark.parametrize("old_binary", ["0.5.0"], indirect=True)
-def test_released_servers_pass_the_entry_on_and_then_push(site, old_binary):
+def test_released_servers_pass_the_entries_on_and_push(site, old_binary):
     for server in (site.replicas[0], site.proxies[0]):
         server.binary = old_binary
         server.restart()
     with stall_inheritance(site.origin):
         publish_successor(site, "app/v2")
+        wait_for_push(site, site.proxies[0], f"/app/v2/{PUSH_ENTRY}")
         check_replay(site.start_mount("--no-trace-reports"), "app/v2")
     wait_for_release(site, "/app/v2", lambda item: item["predecessor"])
     wait_for_push(site, site.proxies[0], "/app/v2")

@@ -73,7 +73,9 @@ inline constexpr Duration kMaxCopyRetryDelay = 30s;
 inline constexpr Duration kHeadCheckInterval = 50ms;
 // Smaller bundles, of about 5,000 steps in all, are inherited before a replica has their revision.
 inline constexpr uint64_t kMinProvisionalBundleBytes = 64 * kKiB;
-// At most this many larger ones wait to be sampled ahead of a search for a predecessor.
+// Of one commit. Each delays its inheritance.
+inline constexpr size_t kMaxProvisionalPushes = 4;
+// At most this many larger bundles wait to be sampled ahead of a search for a predecessor.
 inline constexpr size_t kMaxPreparedBundles = 1024;
 // Rebuilding bundles and saving histories cost far more than a report, so both are batched.
 inline constexpr Duration kMinFlushInterval = 250ms;

@@ -74,10 +74,22 @@ Status ResolveSteps(const TreeReader& reader, const EntryPtr& release, const Pat
                     std::span<const TraceSet::Step> steps,
                     std::span<std::vector<BlockRef>> blocks) {
   PathLookup lookup(reader, release);
+  StepResolver resolver(release, "");  // For traces that are not mapped to `release` yet.
   uint64_t listed_name_count = 0;
   for (size_t index = 0; index < steps.size(); ++index) {
-    const TraceSet::Step& step = steps[index];
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, lookup.FindEntry(paths.GetPath(step.path_index)));
+    TraceSet::Step step = steps[index];
+    const std::string path = paths.GetPath(step.path_index);
+    ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, lookup.FindEntry(path));
+    const uint64_t file_size = paths.GetFileSize(step.path_index);
+    if (step.kind == StepKind::kRead && (entry == nullptr || entry->size != file_size)) {
+      ZENITH_ASSIGN_OR_RETURN(
+          const auto resolved,
+          resolver.Resolve(reader, {path, file_size, step.offset, step.length}));
+      if (!resolved) continue;
+      entry = resolved->entry;
+      step.offset = resolved->step.offset;
+      step.length = resolved->step.length;
+    }
     if (step.kind == StepKind::kListing && IsDirectory(entry.get())) {
       ZENITH_RETURN_IF_ERROR(reader.ListDirectory(
           *entry, 0, [&](const Entry&) { return ++listed_name_count < kMaxTraceSetSteps; }));

@@ -5,7 +5,7 @@
 
 namespace zenith {
 
-// Returns `traces`, which fit the directory `release`, with the objects below it that they need.
+// Returns `traces`, with the objects below the directory `release` that their replay needs.
 // With `may_add_nearby_packs`, both lists end with objects that the traces probably lack, unless
 // the release has a profile of its own content.
 StatusOr<TraceBundle> BuildBundle(const ObjectLoader& loader, const EntryPtr& release,

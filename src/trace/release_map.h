@@ -46,6 +46,12 @@ inline bool IsPackageTree(const ReleaseMap& releases, const std::string& directo
   return HasReleaseBelow(releases, directory, kMinTreePackageCount);
 }
 
+// Returns the path of the provisional entry that lists only the objects to push for `release`. No
+// job enters it.
+inline std::string MakePushEntryPath(const std::string& release) {
+  return release + (release.empty() ? "" : "/") + ".zenith-push";
+}
+
 // The origin numbers the versions of the index in ascending order. Version 0 is empty.
 struct VersionedIndex {
   uint64_t version = 0;

@@ -3,6 +3,8 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "origin/tuning.h"
+#include "trace/bundle_builder.h"
+#include "trace/path_lookup.h"
 
 namespace zenith {
 namespace {
@@ -38,16 +40,10 @@ ProvisionalIndex::ProvisionalIndex(Repository& repository, TraceStore& store,
       thread_(std::bind_front(&ProvisionalIndex::RunUntilStopped, this)) {}
 
 void ProvisionalIndex::RunUntilStopped(const std::stop_token& stop_token) {
-  std::shared_ptr<const RepositoryHead> head;
   auto index = std::make_shared<const VersionedIndex>();
   std::vector<ObjectRef> new_bundles;
   do {
-    const std::shared_ptr<const RepositoryHead> old_head =
-        std::exchange(head, repository_.GetHead());
-    if (old_head != nullptr && head != nullptr && old_head->manifest.root != head->manifest.root) {
-      if (const Status status = AddEntries(old_head->manifest.root, head->manifest); !status.ok())
-        LogDebug("revision {} gets no provisional traces: {}", head->manifest.revision, status);
-    }
+    FollowHead();
     // Only one bundle per iteration, so that a commit waits for no more.
     if (const auto old_index = std::exchange(index, store_.GetIndex()); old_index != index)
       AppendNewBundles(old_index->releases, index->releases, new_bundles);
@@ -58,12 +54,25 @@ void ProvisionalIndex::RunUntilStopped(const std::stop_token& stop_token) {
   } while (SleepUnlessStopped(kHeadCheckInterval, stop_token));
 }
 
+void ProvisionalIndex::FollowHead() {
+  const MutexLock lock(head_mutex_);
+  const std::shared_ptr<const RepositoryHead> old_head =
+      std::exchange(head_, repository_.GetHead());
+  if (old_head == nullptr || head_ == nullptr || old_head->manifest.root == head_->manifest.root)
+    return;
+  if (const Status status = AddEntries(old_head->manifest.root, head_->manifest); !status.ok())
+    LogDebug("revision {} gets no provisional traces: {}", head_->manifest.revision, status);
+}
+
+ReleaseMap ProvisionalIndex::GetLearnedReleases() {
+  const MutexLock lock(mutex_);
+  ReleaseMap releases = store_.GetIndex()->releases;
+  for (const auto& [release, revision] : revisions_) releases.erase(release);
+  return releases;
+}
+
 Status ProvisionalIndex::AddEntries(const ObjectRef& old_catalog, const Manifest& manifest) {
-  static Counter& entry_count =
-      GetCounter("zenith_trace_provisional_entries_total",
-                 "New releases that were listed with their predecessor's bundle at first.");
-  const std::shared_ptr<const VersionedIndex> old_index = store_.GetIndex();
-  const ReleaseMap& releases = old_index->releases;
+  const ReleaseMap releases = GetLearnedReleases();
   uint64_t total_bytes = 0;
   for (const auto& [release, entry] : releases) total_bytes += entry.bundle.size;
   if (total_bytes < kMinProvisionalBundleBytes) return OkStatus();
@@ -74,24 +83,57 @@ Status ProvisionalIndex::AddEntries(const ObjectRef& old_catalog, const Manifest
                           FindTreeChanges(reader_, old_root, root, releases));
   ZENITH_ASSIGN_OR_RETURN(const auto successions, finder_.FindSuccessors(root, changes, releases));
   uint64_t inherited_bytes = 0;
-  for (const auto& [release, predecessor] : successions)
-    inherited_bytes += releases.at(predecessor).bundle.size;
-  if (inherited_bytes < kMinProvisionalBundleBytes) return OkStatus();
-
-  const MutexLock lock(mutex_);
-  if (!completed_revision_ || manifest.revision <= *completed_revision_) return OkStatus();
-  // The index keeps its revision, so replicas serve the entries before they have the new one.
-  VersionedIndex index = *store_.GetIndex();
-  const size_t old_count = revisions_.size();
+  TraceIndex entries;
   for (const auto& [release, predecessor] : successions) {
-    const auto source = index.releases.find(predecessor);
-    if (source == index.releases.end() || !TryAddEntry(index, {release, source->second.bundle}))
-      continue;
-    revisions_[release] = manifest.revision;
-    entry_count.Increment();
+    entries.push_back({release, releases.at(predecessor).bundle});
+    inherited_bytes += entries.back().bundle.size;
   }
-  if (revisions_.size() > old_count) ServeIndex(std::move(index));
+  if (inherited_bytes < kMinProvisionalBundleBytes) return OkStatus();
+  // Replicas serve these before they have the new revision.
+  ServeEntries(entries, manifest.revision, /*object_revision=*/0);
+
+  size_t push_count = 0;
+  for (const auto& [release, predecessor] : successions) {
+    const TraceIndexEntry& source = releases.at(predecessor);
+    if (source.bundle.size >= kMinProvisionalBundleBytes && ++push_count <= kMaxProvisionalPushes)
+      ZENITH_RETURN_IF_ERROR(AddPushEntry(root, manifest.revision, release, source));
+  }
   return OkStatus();
+}
+
+Status ProvisionalIndex::AddPushEntry(const EntryPtr& root, uint64_t revision,
+                                      const std::string& release,
+                                      const TraceIndexEntry& predecessor) {
+  const std::string path = MakePushEntryPath(release);
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, PathLookup(reader_, root).FindEntry(release));
+  if (!IsDirectory(directory.get()) || path.size() > kMaxTracePathBytes) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(TraceBundle bundle, store_.LoadBundle(predecessor.bundle));
+  const auto load_object = [this](const ObjectRef& object) {
+    return repository_.objects().Get(object);
+  };
+  ZENITH_ASSIGN_OR_RETURN(bundle, BuildBundle(load_object, directory, std::move(bundle.set),
+                                              /*may_add_nearby_packs=*/false));
+  bundle.set = {};
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef object, store_.WriteBundle(EncodeTraceBundle(bundle)));
+  ServeEntries({{path, object, predecessor.release}}, revision, revision);
+  return OkStatus();
+}
+
+void ProvisionalIndex::ServeEntries(const TraceIndex& entries, uint64_t revision,
+                                    uint64_t object_revision) {
+  static Counter& entry_count =
+      GetCounter("zenith_trace_provisional_entries_total",
+                 "Entries that were listed for a new release before it had inherited its traces.");
+  const MutexLock lock(mutex_);
+  if (!completed_revision_ || revision <= *completed_revision_) return;
+  VersionedIndex index = *store_.GetIndex();
+  index.revision = std::max(index.revision, object_revision);
+  const size_t old_count = revisions_.size();
+  for (const TraceIndexEntry& entry : entries) {
+    if (TryAddEntry(index, entry)) revisions_[entry.release] = revision;
+  }
+  entry_count.Increment(static_cast<double>(revisions_.size() - old_count));
+  if (revisions_.size() > old_count) ServeIndex(std::move(index));
 }
 
 uint64_t ProvisionalIndex::GetNextVersion() const {
@@ -113,7 +155,10 @@ Status ProvisionalIndex::StoreLearnedIndex(VersionedIndex index) {
   });
   // After a restart the origin serves the written index, so one with more entries needs another
   // version.
-  if (!revisions_.empty()) ++index.version;
+  if (!revisions_.empty()) {
+    ++index.version;
+    index.revision = std::max(index.revision, old_index->revision);
+  }
   store_.ServeIndex(std::move(index));
   return status;
 }

@@ -147,6 +147,7 @@ Status TraceLearner::FollowHead() {
   const std::shared_ptr<const RepositoryHead> head = repository_.GetHead();
   if (head == nullptr || followed_revision_ == head->manifest.revision) return OkStatus();
   followed_revision_ = head->manifest.revision;
+  served_index_.FollowHead();  // It is more urgent, and would compete for the cores.
   const Status status = InheritTraces(head->manifest);
   served_index_.CompleteRevision(head->manifest.revision);
   return status;

@@ -18,6 +18,21 @@ size_t HashDirectory(std::string_view repository_id, std::string_view path) {
   return absl::HashOf(repository_id, path);
 }
 
+// Returns the entries to push when a job requests a bundle. A new release that still has its
+// predecessor's bundle is the likely reason for a request, and needs other objects than that lists.
+auto IndexByBundle(const ReleaseMap& releases) {
+  std::unordered_multimap<Hash, TraceIndexEntry, absl::Hash<Hash>> entries;
+  for (const auto& [release, entry] : releases) {
+    const auto push_entry = releases.find(MakePushEntryPath(release));
+    if (push_entry != releases.end()) entries.emplace(entry.bundle.hash, push_entry->second);
+  }
+  const auto provisional_entries = entries;
+  for (const auto& [release, entry] : releases) {
+    if (!provisional_entries.contains(entry.bundle.hash)) entries.emplace(entry.bundle.hash, entry);
+  }
+  return entries;
+}
+
 }  // namespace
 
 using namespace proxy_tuning;
@@ -153,10 +168,7 @@ void SiteTraces::FollowUpstream(Upstream& upstream) {
     }
     const std::shared_ptr<const VersionedIndex> previous = upstream.index_server.GetIndex();
     if (!std::exchange(has_index, true) || previous->version != follower.index().version) {
-      decltype(upstream.releases_by_bundle) releases;
-      for (const auto& [release, entry] : follower.index().releases) {
-        releases.emplace(entry.bundle.hash, entry);
-      }
+      auto releases = IndexByBundle(follower.index().releases);
       {
         const WriterLock lock(upstreams_mutex_);
         upstream.releases_by_bundle.swap(releases);
