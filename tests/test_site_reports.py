@@ -283,6 +283,32 @@ def test_usage_has_the_reads_before_a_reload(cluster):
     wait_for_unused(cluster, ["/app/v2"])
 
 
+@pytest.mark.parametrize("outage", ["stopped", "paused"])
+def test_usage_has_the_reads_of_a_mount_that_ends_in_an_outage(cluster, outage):
+    cluster.start_origin()
+    cluster.publish(RELEASE, "app/v1")
+    cluster.run_publisher_command("cp", "app/v1", "app/v2")
+    proxy = start_site(cluster, "site")
+    mount = cluster.start_mount("--no-prefetch")
+    # With equal content, the read of v2 is cached, and needs no proxy.
+    (mount.path / "app/v1/bin/tool").read_text()
+    (mount.path / "app/v2/bin/tool").stat()
+    wait_for_unused(cluster, ["/app/v2"])
+    if outage == "paused":
+        proxy.send_signal(signal.SIGSTOP)
+    else:
+        proxy.stop()
+    (mount.path / "app/v2/bin/tool").read_text()
+    mount.stop()
+    if outage == "paused":
+        proxy.kill()
+    proxy.start()
+    assert list_unused_paths(cluster) == ["/app/v2"]
+    mount.start()
+    wait_for_unused(cluster, [])
+    wait_until(lambda: not list(mount.cache_directory.rglob("unsent-uses/*")), "their removal")
+
+
 def test_usage_has_reads_that_the_page_cache_answers(cluster):
     cluster.start_origin()
     publish_releases(cluster, 2)

@@ -191,6 +191,9 @@ class ClientImpl final : public Client {
                                io_errors_.value()});
   }
   Fetcher* GetReportFetcher() override { return options_.report_traces ? fetcher_.get() : nullptr; }
+  std::pair<FileSystem*, std::string> GetReportDirectory() override {
+    return {&state_.file_system(), state_.GetHintDirectory() + "/unsent-uses"};
+  }
   uint64_t GetIoErrorCount() const override { return io_errors_.value(); }
   void Stop() override {
     executor_.Stop();

@@ -26,6 +26,7 @@ struct DiskCacheUsage {
 };
 
 class Fetcher;
+class FileSystem;
 class TagFollower;
 
 // Thread-safe. Blocking calls end within a small multiple of FetcherOptions::timeout, and no error
@@ -156,6 +157,8 @@ class Client {
 
   // For the reports to the site's proxies. Null if this client sends none.
   virtual Fetcher* GetReportFetcher() { return nullptr; }
+  // Returns the cache's file system, or null, and the repository's directory for unsent reports.
+  virtual std::pair<FileSystem*, std::string> GetReportDirectory() { return {}; }
   virtual uint64_t GetIoErrorCount() const { return 0; }
 
   // Makes blocked and later calls that need the network fail with kCancelled. Idempotent.

@@ -1,6 +1,7 @@
 #include "worker/daemon/worker_reporter.h"
 
 #include "base/signing.h"
+#include "worker/daemon/unsent_uses.h"
 
 namespace zenith {
 namespace {
@@ -29,24 +30,49 @@ void WorkerReporter::SendReportIfDue() {
   const MonotonicTime now = GetMonotonicTime();
   MutexLock lock(mutex_);
   // The mounts of a storm spread their reports over the interval.
-  if (!due_time_) due_time_ = now + Duration(worker_id_ % interval->count());
+  if (!due_time_) {
+    due_time_ = now + Duration(worker_id_ % interval->count());
+    disk_thread_.TrySubmit([this] { LoadUnsentUses(); });
+  }
   if (now < *due_time_ || active_report_count_ > 0) return;
   due_time_ = now + *interval;
   lock.unlock();
   SendReport();
 }
 
+void WorkerReporter::LoadUnsentUses() {
+  const auto [file_system, directory] = context_.client().GetReportDirectory();
+  if (file_system == nullptr) return;
+  for (const UsageTable::UseMap& uses : TakeUnsentUses(*file_system, directory)) {
+    for (const auto& [key, use] : uses) context_.jobs().RecordUse(key, use.unix_seconds);
+  }
+}
+
 void WorkerReporter::SendFinalReport() {
   if (!GetInterval()) return;
   MutexLock lock(mutex_);
   is_final_ = true;
+  UsageTable unsent = active_uses_;
   lock.unlock();
+  for (const auto& [key, use] : context_.jobs().TakeUses(SIZE_MAX)) {
+    unsent.RecordUse(key, use);
+    context_.jobs().RecordUse(key, use.unix_seconds);
+  }
   SendReport();
+  // The supervisor may kill the daemon before the wait ends, so the uses are saved first.
+  const auto [file_system, directory] = context_.client().GetReportDirectory();
+  StatusOr<std::string> path = NotFoundError("the mount has no unsent uses");
+  if (file_system != nullptr && !unsent.uses().empty())
+    path = SaveUnsentUses(*file_system, directory, worker_id_, unsent.uses());
   lock.lock();
-  report_finished_.wait_for(lock, kFinalReportTimeout, [this] {
+  const bool is_finished = report_finished_.wait_for(lock, kFinalReportTimeout, [this] {
     mutex_.AssumeHeld();
     return active_report_count_ == 0;
   });
+  lock.unlock();
+  // The uses of a report that has failed are in the ledger again.
+  if (is_finished && path.ok() && context_.jobs().TakeUses(1).empty())
+    file_system->RemoveFile(*path).IgnoreError();
 }
 
 void WorkerReporter::SendReport() {
@@ -54,6 +80,7 @@ void WorkerReporter::SendReport() {
   describe_mount_(report);
   MutexLock lock(mutex_);
   ++active_report_count_;
+  for (const auto& [key, use] : report.uses) active_uses_.RecordUse(key, use);
   report.is_final = is_final_;
   const JobCounts totals{context_.client().GetIoErrorCount(),
                          fetcher_->GetStatistics().failed_request_count};
@@ -84,7 +111,7 @@ void WorkerReporter::FinishReport(const WorkerReport& report, bool is_accepted) 
   const MutexLock lock(mutex_);
   if (has_backlog) due_time_ = GetMonotonicTime();
   if (!is_accepted) unsent_counts_ += report.counts;
-  --active_report_count_;
+  if (--active_report_count_ == 0) active_uses_.TakeUses(SIZE_MAX);
   report_finished_.notify_all();
 }
 

@@ -6,8 +6,8 @@
 
 namespace zenith {
 
-// What no proxy has accepted goes into the next report. Thread-safe. Stop the client before
-// destroying it.
+// What no proxy has accepted goes into the next report, or to the cache's next mount. Thread-safe.
+// Stop the client before destroying it.
 class WorkerReporter {
  public:
   // `describe_mount` sets `job_revision` and `problem`, and must not block.
@@ -18,11 +18,12 @@ class WorkerReporter {
 
   // Call about once a second. Never blocks.
   void SendReportIfDue();
-  // Sends all that is left, and waits briefly for the answer.
+  // Sends all that is left, and waits briefly for the answer. Without one, it saves the uses.
   void SendFinalReport();
 
  private:
   void SendReport();
+  void LoadUnsentUses();
   void FinishReport(const WorkerReport& report, bool is_accepted);
 
   MountContext& context_;
@@ -37,6 +38,9 @@ class WorkerReporter {
   std::optional<MonotonicTime> due_time_ ABSL_GUARDED_BY(mutex_);
   JobCounts taken_totals_ ABSL_GUARDED_BY(mutex_);  // Of the client's error counts.
   JobCounts unsent_counts_ ABSL_GUARDED_BY(mutex_);
+  // Those of the reports that await their answers.
+  UsageTable active_uses_ ABSL_GUARDED_BY(mutex_){kMaxUsesPerReport};
+  ThreadPool disk_thread_{"unsent-uses", /*max_threads=*/1};
 };
 
 }  // namespace zenith
