@@ -26,6 +26,7 @@ from test_standby import shorten_timeout, start_standby  # noqa: F401 (fixture)
 
 RELEASE = {"bin/tool": "tool", "lib/core": "core"}
 HOSTILE_NAME = "<script>alert(\"Zürich\")</script> & '\\"
+WATCH_COUNT = 8000
 
 
 def start_site(cluster, name, **options):
@@ -309,18 +310,24 @@ def test_usage_has_the_reads_of_a_mount_that_ends_in_an_outage(cluster, outage):
     wait_until(lambda: not list(mount.cache_directory.rglob("unsent-uses/*")), "their removal")
 
 
-def test_usage_has_reads_that_the_page_cache_answers(cluster):
+@pytest.mark.parametrize("larger_file_count", [0, WATCH_COUNT])
+def test_usage_has_reads_that_the_page_cache_answers(cluster, larger_file_count):
     cluster.start_origin()
     publish_releases(cluster, 2)
+    larger_files = {f"lib/{index}": f"{index:5000}" for index in range(larger_file_count)}
+    cluster.publish({**larger_files, **RELEASE}, "app/v2")
     proxy = start_site(cluster, "site")
     mount = cluster.start_mount("--no-prefetch")
 
     def read_pinned(version):
         run_zenith("run", mount.path, "--", "cat", mount.path / f"app/v{version}/lib/core")
 
+    for name in larger_files:
+        (mount.path / "app/v2" / name).read_text()
     read_pinned(1)
     read_pinned(2)
-    wait_until(lambda: mount.get_metric("zenith_mount_usage_watches") == 2)
+    watch_count = min(2 + larger_file_count, WATCH_COUNT)
+    wait_until(lambda: mount.get_metric("zenith_mount_usage_watches") == watch_count)
 
     def forget_uses():
         for server in (proxy, cluster.origin):

@@ -1,5 +1,7 @@
 #include "worker/vfs/warm_use_finder.h"
 
+#include <random>
+
 #include "base/metrics.h"
 
 namespace zenith {
@@ -7,6 +9,9 @@ namespace {
 
 // Their events fit into inotify's default queue.
 constexpr size_t kMaxWatchCount = 8000;
+// These go to a random sample of the files of lower rank, so that any repeated use is found.
+constexpr size_t kSampledWatchCount = 1000;
+constexpr size_t kRankedWatchCount = kMaxWatchCount - kSampledWatchCount;
 
 // Undoes GetPathInMount.
 std::string_view GetPathInTree(std::string_view path) {
@@ -28,17 +33,33 @@ std::vector<HeldFile> WarmUseFinder::EndRound() {
   absl::flat_hash_map<std::string, size_t> file_counts;
   // By the rank of the file's size within its key, so that every key gets its share of the watches.
   std::multimap<size_t, HeldFile> ranked_files;
+  std::vector<HeldFile> sampled_files;
+  size_t candidate_count = 0;
+  std::mt19937_64 generator(GetMonotonicTime().time_since_epoch().count());
+  const auto offer_to_sample = [&](const auto& make_file) {
+    const size_t index = generator() % ++candidate_count;
+    if (sampled_files.size() < kSampledWatchCount) {
+      sampled_files.push_back(make_file());
+    } else if (index < kSampledWatchCount) {
+      sampled_files[index] = make_file();
+    }
+  };
   for (const CachedFile& file : cached_files) {
     const std::optional<Node> node = context_.table().GetNodeByKey(file.key);
     if (!node || IsReservedPath(node->path)) continue;
     const std::string key(GetUsageKey(node->path));
     page_counts[key] += file.page_count;
     const size_t rank = file_counts[key]++;
-    if (ranked_files.size() == kMaxWatchCount) {
-      if (rank >= ranked_files.rbegin()->first) continue;
+    const auto make_file = [&] { return HeldFile{file.key, GetPathInMount(file, *node)}; };
+    if (ranked_files.size() == kRankedWatchCount) {
+      if (rank >= ranked_files.rbegin()->first) {
+        offer_to_sample(make_file);
+        continue;
+      }
+      offer_to_sample([&] { return ranked_files.rbegin()->second; });
       ranked_files.erase(std::prev(ranked_files.end()));
     }
-    ranked_files.emplace(rank, HeldFile{file.key, GetPathInMount(file, *node)});
+    ranked_files.emplace(rank, make_file());
   }
   for (const auto& [key, page_count] : page_counts) {
     if (page_count > page_counts_[key]) context_.jobs().RecordUse(key, now);
@@ -46,6 +67,7 @@ std::vector<HeldFile> WarmUseFinder::EndRound() {
   page_counts_ = std::move(page_counts);
   std::vector<HeldFile> files;
   for (auto& [rank, file] : ranked_files) files.push_back(std::move(file));
+  std::ranges::move(sampled_files, std::back_inserter(files));
   return files;
 }
 
