@@ -336,6 +336,13 @@ def test_job_is_pinned_and_keeps_a_later_startd_starter(node, command):
     assert (node.shared_directory / "started").exists()
 
 
+@pytest.mark.parametrize("name", ["START", "STARTD.START"])
+def test_package_extends_the_site_s_start_expression(node, name):
+    node.run(f"echo '{name} = Own' >/etc/condor/condor_config.local")
+    value = node.run("CONDOR_IDS=1.1 condor_config_val -subsystem STARTD START")
+    assert value.startswith("(Own) && ") and "PostCmd" in value
+
+
 @pytest.mark.parametrize("value", ["", '/bin/echo X="1" |'], ids=["none", "command"])
 def test_package_keeps_the_site_s_local_configuration(node, value):
     (node.shared_directory / "setting").write_text(f"LOCAL_CONFIG_FILE = {value}\n")
