@@ -72,6 +72,7 @@ These costs follow from the code, and were not timed unless a figure is given.
 | [Transferred files](bugs/htcondor-transferred-executable-mixes-revisions.md) | One `zenith run` for each transferred `directory/` of a mount, and for each ambiguous copy |
 | [Short start fragments](bugs/purge-misses-short-start-fragment.md#fragments-of-under-16-bytes) | A whole chunk in the start pack in place of under 16 bytes |
 | [Overlays in `usage`](bugs/usage-misses-overlay.md) | `df` of a release counts as its use |
+| [Missed reads in `usage`](bugs/usage-misses-reads.md) | One small file at the end of a mount; 7,000 watches for the largest files instead of 8,000 |
 
 ## Signed heartbeats, and the replicas' search for decay
 
