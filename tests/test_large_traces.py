@@ -1,13 +1,17 @@
-"""A trace beyond the limits of version 0.4.0 is learned whole, and released nodes use a part."""
+"""Traces at the limits of a message, and of a mount's memory."""
 
+import contextlib
 import subprocess
 import sys
 
 import pytest
 
 from harness import run_zenith, wait_until
+from harness.cgroups import create_cgroup, write_cgroup_wrapper
 from harness.cluster import Mount
 from harness.traces import wait_for_release
+from test_replay_counts import check_files, format_reads, publish_with_profile, wait_for_idle_replay
+from test_replay_counts import pytestmark as needs_preloading
 
 VERSION_1_STEP_COUNT = 250_000
 FILE_COUNT = 2
@@ -50,3 +54,21 @@ def test_a_large_trace_passes_between_new_and_released_nodes(cluster, old_binary
     old_mount.binary = old_binary
     subprocess.run(["cat", "file0", "file1"], cwd=old_mount.start().path / "app/v1", check=True)
     wait_until(lambda: 'loaded 1 learned traces of "/app/v1"' in old_mount.read_log())
+
+
+@needs_preloading
+@pytest.mark.parametrize("is_limited", [False, True])
+def test_a_trace_is_truncated_if_its_mount_has_dropped_watches(cluster, is_limited, tmp_path):
+    # Under 128 MiB, a mount has 2,048 watches.
+    contents = {f"lib/{index // 100}/{index}/module": b"%d" % index for index in range(6000)}
+    contents = publish_with_profile(cluster, contents, format_reads(contents, contents))
+    mount = Mount(cluster.directory / "mount", [cluster.origin.url], ["--trust", cluster.trust_key])
+    with contextlib.ExitStack() as stack:
+        if is_limited:
+            cgroup = stack.enter_context(create_cgroup("memory", 128 << 20))
+            mount.binary = write_cgroup_wrapper(cgroup, tmp_path)
+        stack.callback(mount.start().stop)
+        check_files(mount, contents, list(contents)[:20])
+        wait_for_idle_replay(mount)
+        check_files(mount, contents, list(contents)[-20:])
+    wait_for_release(cluster, "/app/v2", lambda item: item["traces"][0]["truncated"] == is_limited)

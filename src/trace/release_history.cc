@@ -17,16 +17,20 @@ uint32_t GetReportCount(const StoredTrace& trace) { return trace.record.attribut
 
 bool IsConfirmed(const StoredTrace& trace) { return GetReportCount(trace) > 1; }
 
+bool IsTruncated(const StoredTrace& trace) { return trace.record.attributes.is_truncated; }
+
 bool IsContainedIn(const StoredTrace& trace, const StoredTrace& other, double tolerance) {
   return trace.files.GetFractionIn(other.files) >= 1 - tolerance &&
          trace.regions.GetFractionIn(other.regions) >= 1 - tolerance;
 }
 
-// True if `trace` covers `job` with few misses and little waste. Only a scan predicts a scan.
+// True if `trace` covers `job` with few misses and little waste. Only a scan predicts a scan. A
+// truncated `job` has read more than it shows, so it proves no waste.
 bool IsPredictedBy(const StoredTrace& job, const StoredTrace& trace) {
   return (trace.is_scan || !job.is_scan) && IsContainedIn(job, trace, kMaxMissedFraction) &&
          (IsContainedIn(trace, job, kMaxWastedFraction) ||
-          trace.regions.size() <= job.regions.size() + kMaxFreeRegionCount);
+          trace.regions.size() <= job.regions.size() + kMaxFreeRegionCount ||
+          (IsTruncated(job) && IsContainedIn(trace, job, kMaxTruncatedFraction)));
 }
 
 // True if `job` starts as `trace` does, but its worker's page cache has hidden the first read.
@@ -39,7 +43,8 @@ bool IsCorrection(const StoredTrace& report, const StoredTrace& inexact) {
   return !IsWarmRunOf(report, inexact) &&
          inexact.files.GetFractionIn(report.files) >= kMinCorrectedFileFraction &&
          inexact.regions.GetFractionIn(report.regions) >= kMinCorrectedRegionFraction &&
-         report.regions.GetFractionIn(inexact.regions) >= kMinPredictedFraction;
+         report.regions.GetFractionIn(inexact.regions) >=
+             (IsTruncated(inexact) ? 1 - kMaxTruncatedFraction : kMinPredictedFraction);
 }
 
 bool IsCoveredBy(const StoredTrace& inexact, const StoredTrace& other) {
@@ -48,6 +53,7 @@ bool IsCoveredBy(const StoredTrace& inexact, const StoredTrace& other) {
 }
 
 bool IsMoreReliable(const StoredTrace& report, const StoredTrace& trace) {
+  if (IsTruncated(report) != IsTruncated(trace)) return IsTruncated(trace);
   return trace.record.is_inherited ||
          (report.record.attributes.is_exact && !trace.record.attributes.is_exact);
 }
@@ -121,9 +127,10 @@ ReleaseHistory::ReportResult ReleaseHistory::AddReport(const TraceSet& set,
                                                        std::optional<uint64_t> earlier_trace_id,
                                                        bool may_change_steps) {
   const auto list_contents = [this] {
-    std::vector<std::tuple<uint64_t, bool, bool>> contents;
+    std::vector<std::tuple<uint64_t, bool, bool, bool>> contents;
     for (const TraceRecord& record : ListRecords()) {
-      contents.emplace_back(record.id, record.is_inherited, record.attributes.is_exact);
+      contents.emplace_back(record.id, record.is_inherited, record.attributes.is_exact,
+                            record.attributes.is_truncated);
     }
     return contents;
   };

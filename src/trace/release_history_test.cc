@@ -84,6 +84,22 @@ class ReleaseHistoryTest : public testing::Test {
   ReleaseHistory history_{kLifetimeSeconds, {}, {}};
 };
 
+TEST_F(ReleaseHistoryTest, ACompleteReportReplacesATruncatedOneAndGetsItsLaterVotes) {
+  const auto make_truncated_trace = [](int begin, int end) {
+    Trace trace = MakeTrace(begin, end, 0, /*is_exact=*/false);
+    trace.attributes.is_truncated = true;
+    return trace;
+  };
+  AddReport(make_truncated_trace(0, 200));
+  EXPECT_TRUE(AddReport(MakeTrace(0, 300, 0, /*is_exact=*/false)).has_changed_steps);
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(300, 2)));
+  EXPECT_FALSE(AddReport(make_truncated_trace(0, 220)).has_changed_steps);
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(300, 3)));
+  // This is a smaller program.
+  AddReport(make_truncated_trace(0, 100));
+  EXPECT_THAT(ListCounts(), ElementsAre(Pair(300, 3), Pair(100, 1)));
+}
+
 TEST_F(ReleaseHistoryTest, CountsRepeatedAndPartialReportsAsVotes) {
   AddReport(MakeTrace(0, 200));
   AddReport(MakeTrace(0, 201, 0, /*is_exact=*/false));

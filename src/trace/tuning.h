@@ -38,6 +38,8 @@ inline constexpr double kMinExhaustiveFraction = 0.85;
 inline constexpr double kMaxMissedFraction = 0.03;
 inline constexpr double kMaxWastedFraction = 0.1;
 inline constexpr double kMaxUnknownFraction = 0.01;
+// A truncated report or trace lacks at most this fraction of the complete one of its program.
+inline constexpr double kMaxTruncatedFraction = 0.5;
 // A job may always skip this many regions of a trace: fetching them costs less than the miss by
 // which a worker would tell two traces apart.
 inline constexpr size_t kMaxFreeRegionCount = 12;

@@ -18,7 +18,7 @@ inline constexpr MemoryShare kWriteBacklogMemory{40};   // Blocks on their way t
 inline constexpr MemoryShare kRecorderMemory{128, 64};  // The traces that jobs record.
 inline constexpr MemoryShare kPeerUploadMemory{32};     // Blocks on their way to other workers.
 inline constexpr MemoryShare kPageMapMemory{8};         // The model of the page cache.
-inline constexpr MemoryShare kWatchMemory{16, 8};       // Preloaded files that are not read yet.
+inline constexpr MemoryShare kWatchMemory{32, 8};       // Preloaded files that are not read yet.
 inline constexpr MemoryShare kNameFilterMemory{8, 2};   // Names of listed directories.
 inline constexpr MemoryShare kCacheIndexMemory{128};    // The index of the disk cache.
 inline constexpr MemoryShare kHistoryMemory{128, 16};   // The reads that heuristics remember.

@@ -85,8 +85,12 @@ std::shared_ptr<JobPlanner> JobPlanner::Create(const PrefetchContext& context, T
 void JobPlanner::ObserveHiddenAccesses(const ReleaseTracesPtr& traces,
                                        const PrefetchDirectory& directory,
                                        std::span<const HiddenAccess> accesses) {
+  if (std::ranges::any_of(accesses, &HiddenAccess::is_lost)) {
+    has_lost_accesses_ = true;
+    return;
+  }
   Profile steps;
-  for (const auto& [name, file_size, trace_unit] : accesses) {
+  for (const auto& [name, file_size, trace_unit, is_lost] : accesses) {
     if (trace_unit != PrefetchStep::kNoTraceUnit) continue;
     if (name.empty()) {
       steps.push_back({.path = directory.path, .kind = StepKind::kListing});
@@ -191,9 +195,11 @@ void JobPlanner::PlanAccess(const Access& access) {
   }
   const bool is_read = access.kind == Access::Kind::kRead;
   bool is_traced = false;
+  bool is_omitted = false;
   if (is_running_job_ || !is_read) {
     ProfileStep step = MakeStep(access);
     is_traced = ReplayStep(step);
+    is_omitted = is_read && !is_traced && replay_.MayHaveOmitted(step);
     if (!is_traced && search_->IsLoading()) {
       // The traces of the release that the job has entered are still loading, so it no longer
       // counts as following the earlier ones.
@@ -203,13 +209,13 @@ void JobPlanner::PlanAccess(const Access& access) {
     }
   }
   if (is_read && is_traced) remaining_untraced_files_ = kMaxUntracedFiles;
-  if (is_read && !is_traced && access.offset == 0 && remaining_untraced_files_ > 0)
+  if (is_read && !is_traced && !is_omitted && access.offset == 0 && remaining_untraced_files_ > 0)
     --remaining_untraced_files_;
   if (is_running_job_ && recorder_) {
     using enum LiveExchange::Coverage;
     const bool is_followed = search_->IsLoadingBundle() ||
                              (remaining_untraced_files_ > 0 && replay_.FollowsLearnedTrace());
-    const auto coverage = is_traced ? kTraced : kNone;
+    const auto coverage = is_traced || is_omitted ? kTraced : kNone;
     live_->ObserveAccess(access, is_followed ? kFollowed : coverage, recorder_->step_count());
   }
   if (is_read && !options_.is_profiled && subtrees_->ObserveRead(access, is_traced)) return;
@@ -264,7 +270,7 @@ std::optional<TraceReport> JobPlanner::TakeReport(bool is_final, bool is_truncat
     reported_step_count_ = recorder_->step_count();
     report = {options_.random_id, options_.tree.revision.root, recorder_->BuildSet()};
     report->set.traces.front().attributes.is_exact = is_exact_;
-    report->set.traces.front().attributes.is_truncated |= is_truncated;
+    report->set.traces.front().attributes.is_truncated |= is_truncated || has_lost_accesses_;
   }
   if (is_final || is_truncated) recorder_.reset();
   lock.unlock();

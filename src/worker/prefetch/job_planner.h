@@ -98,6 +98,7 @@ class JobPlanner : public std::enable_shared_from_this<JobPlanner> {
 
   std::optional<TraceRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
   bool is_exact_ ABSL_GUARDED_BY(mutex_) = true;
+  std::atomic<bool> has_lost_accesses_ = false;  // The report may lack reads of preloaded files.
   size_t exact_page_count_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t reported_step_count_ ABSL_GUARDED_BY(mutex_) = 0;
 };

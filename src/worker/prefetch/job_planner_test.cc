@@ -1,5 +1,6 @@
 #include <future>
 
+#include "base/metrics.h"
 #include "format/trace.h"
 #include "http/protocol.h"
 #include "trace/trace_model.h"
@@ -99,6 +100,37 @@ TEST_F(JobPlannerTest, AJobThatFollowsATraceSpendsNoWanBytesOnGuesses) {
     files_[fmt::format("app/new/{}", index)] = std::to_string(index);
   SimulateColdProxy();
   StartProfiledJob();
+  ASSERT_OK(ReadFile("app/share/followed", 0, 100));
+  for (int index = 0; index < 20; ++index) ASSERT_OK(ReadFile(fmt::format("app/new/{}", index)));
+  ASSERT_OK(ReadFile("app/share/left", 0, 100));
+  EXPECT_TRUE(WaitUntil([&] { return WasHinted(GetBlocks("app/share/left").at(400).pack); }));
+  EXPECT_FALSE(WasHinted(GetBlocks("app/share/followed").at(400).pack));
+}
+
+TEST_F(JobPlannerTest, TheFilesThatASampledTraceOmitsDoNotEndIt) {
+  for (const char* name : {"followed", "left"})
+    files_[fmt::format("app/share/{}", name)] = GenerateRandomBytes(8 * kMiB);
+  for (int index = 0; index < 20; ++index) {
+    for (const char* directory : {"lib/omitted", "new/"})
+      files_[fmt::format("app/{}{}", directory, index)] = std::to_string(index);
+  }
+  const ObjectRef bundle = repository_.AddObject(
+      EncodeTraceBundle({BuildTraceSet({{Trace{profile_, {.is_sampled = true}}}})}));
+  proxy_.SetFault([bundle](const HttpRequest& request, HttpResponse& response) {
+    if (request.path == kTracesUrlPath)
+      response = {200, {}, HttpBody::FromString(EncodeTraceIndex({{"app", bundle}}))};
+    return true;
+  });
+  PublishAndOpen(/*has_profile=*/false);
+  const Counter& replay_count = GetCounter("zenith_client_profile_replays_total", "");
+  const double old_count = replay_count.Value();
+  ASSERT_TRUE(WaitUntil([&] {
+    return ReadFile("app/lib/00").ok() && ReadFile("app/lib/01").ok() &&
+           replay_count.Value() > old_count;
+  }));
+  SimulateColdProxy();
+  for (int index = 0; index < 20; ++index)
+    ASSERT_OK(ReadFile(fmt::format("app/lib/omitted{}", index)));
   ASSERT_OK(ReadFile("app/share/followed", 0, 100));
   for (int index = 0; index < 20; ++index) ASSERT_OK(ReadFile(fmt::format("app/new/{}", index)));
   ASSERT_OK(ReadFile("app/share/left", 0, 100));

@@ -87,6 +87,8 @@ struct HiddenAccess {
   std::string_view name;  // Empty for a listing. Valid during the callback only.
   uint64_t file_size = 0;
   uint32_t trace_unit = PrefetchStep::kNoTraceUnit;  // Of the step that preloaded the file.
+  // This is no access. The mount has stopped watching files of the directory that may yet be read.
+  bool is_lost = false;
 };
 // Receives consecutive accesses in one directory. Must not block.
 using HiddenAccessCallback =

@@ -130,7 +130,7 @@ void PrefetchPlanner::SendReport(const TraceReport& report) {
   static Counter& report_count =
       GetCounter("zenith_client_trace_reports_total", "Traces that a server accepted.");
   if (report.set.traces.front().attributes.is_truncated) {
-    LogWarning("a job exceeds the limits for recording; its trace ends after {} steps",
+    LogWarning("a job exceeds the limits for recording; its trace has only {} steps",
                report.set.CountSteps());
   }
   std::string bytes = EncodeTraceReport(report);

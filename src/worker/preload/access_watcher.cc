@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/logging.h"
+#include "worker/content/memory_budget.h"
 #include "worker/prefetch/prefetch_activity.h"
 
 namespace zenith {
@@ -17,14 +18,19 @@ namespace {
 constexpr std::chrono::milliseconds kBatchInterval{2};
 constexpr std::chrono::milliseconds kIdleTimeout{15'000};
 constexpr std::chrono::seconds kRetryInterval{10};
-
-size_t ComputeItemKey(int watch_id, std::string_view name) { return absl::HashOf(watch_id, name); }
+// With the overhead of the maps; for a watch, with the kernel's memory.
+constexpr uint64_t kBytesPerItem = 96;
+constexpr uint64_t kBytesPerWatch = 512;
+// Other programs of the user need watches too.
+constexpr uint64_t kMaxWatchCount = 32'768;
 
 }  // namespace
 
 AccessWatcher::AccessWatcher(const InodeTable& table)
     : table_(table),
       stop_event_(eventfd(0, EFD_CLOEXEC)),
+      watches_(std::min(GetShareBytes(kWatchMemory) / kBytesPerWatch, kMaxWatchCount),
+               GetShareBytes(kWatchMemory) / kBytesPerItem),
       thread_(&AccessWatcher::RunWatcher, this) {}
 
 AccessWatcher::~AccessWatcher() {
@@ -61,15 +67,17 @@ void AccessWatcher::AddItems(const Instance& instance, int watch_id, Directory d
   }
   if (watch_id < 0 || instance != instance_) return;
   for (const auto& [step, proven_blocks] : items) {
-    items_.InsertOrAssign(
-        ComputeItemKey(watch_id, step->GetName()),
+    watches_.AddItem(
+        watch_id, step->GetName(),
         {shared_directory, proven_blocks, step->entry ? step->entry->size : 0, step->trace_unit});
   }
-  watch_ids_.insert(watch_id);
-  if (watch_ids_.size() <= GetShareBytes(kWatchMemory) / kBytesPerWatch) return;
-  const int oldest_id = watch_ids_.extract(watch_ids_.begin()).value();
+  const std::vector<WatchTable::Eviction> evictions = watches_.EnforceLimits();
   lock.unlock();
-  inotify_rm_watch(instance->get(), oldest_id);
+  for (const auto& [evicted_id, unentered] : evictions) {
+    inotify_rm_watch(instance->get(), evicted_id);
+    const HiddenAccess loss{.is_lost = true};
+    if (unentered != nullptr) (*unentered->on_accesses)(*unentered->directory, {&loss, 1}, {});
+  }
 }
 
 AccessWatcher::Instance AccessWatcher::WaitForInstance() {
@@ -105,8 +113,7 @@ void AccessWatcher::RunWatcher() {
     activity.reset();
     size = 0;
     instance_ = nullptr;
-    watch_ids_.clear();
-    items_.Clear();
+    watches_.Clear();
   }
 }
 
@@ -117,8 +124,7 @@ std::vector<AccessWatcher::Notification> AccessWatcher::MatchEvents(std::string_
     std::memcpy(&event, events.data(), sizeof(event));
     const std::string_view name = event.len > 0 ? events.data() + sizeof(event) : "";
     const bool is_read = (event.mask & IN_ACCESS) != 0;
-    const size_t key = ComputeItemKey(event.wd, name);
-    Item* item = is_read || !name.empty() ? items_.Find(key) : nullptr;
+    WatchTable::Item* item = is_read || !name.empty() ? watches_.UseItem(event.wd, name) : nullptr;
     if (item == nullptr || (!is_read && !item->directory->includes_opens)) continue;
     if (notifications.empty() || notifications.back().directory != item->directory)
       notifications.push_back({item->directory});
@@ -127,7 +133,7 @@ std::vector<AccessWatcher::Notification> AccessWatcher::MatchEvents(std::string_
       notification.accesses.push_back({name, item->file_size, item->trace_unit});
     if (!is_read) continue;
     std::ranges::copy(item->proven_blocks, std::back_inserter(notification.proven_blocks));
-    items_.Erase(key);
+    watches_.RemoveItem(event.wd, name);
   }
   if (!notifications.empty()) last_use_time_ = GetMonotonicTime();
   return notifications;

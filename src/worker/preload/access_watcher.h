@@ -2,17 +2,13 @@
 // unlike for a checkpoint (journal/watched-reads.md).
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <condition_variable>
 #include <thread>
 
 #include "base/clock.h"
 #include "base/file_descriptor.h"
-#include "base/recent_map.h"
-#include "worker/content/memory_budget.h"
 #include "worker/inode/inode_table.h"
-#include "worker/prefetch/preload_target.h"
+#include "worker/preload/watch_table.h"
 
 namespace zenith {
 
@@ -21,12 +17,7 @@ namespace zenith {
 class AccessWatcher {
  public:
   using Instance = std::shared_ptr<const FileDescriptor>;
-  struct Directory {
-    PrefetchDirectoryPtr directory;
-    MountedTree tree;
-    std::shared_ptr<const WatchRequest::Callback> on_accesses;  // Runs on this object's thread.
-    bool includes_opens = false;  // Another watch of the directory may have requested them.
-  };
+  using Directory = WatchTable::Directory;
 
   explicit AccessWatcher(const InodeTable& table);
   ~AccessWatcher();
@@ -38,17 +29,6 @@ class AccessWatcher {
                 std::span<const WatchRequest::Item> items);
 
  private:
-  // With the overhead of the maps; for a watch, with the kernel's memory.
-  static constexpr uint64_t kBytesPerItem = 192;
-  static constexpr uint64_t kBytesPerWatch = 512;
-
-  struct Item {
-    std::shared_ptr<const Directory> directory;
-    BlockKeys proven_blocks;
-    uint64_t file_size = 0;
-    uint32_t trace_unit = 0;
-    bool is_reported = false;
-  };
   // Consecutive events of one directory.
   struct Notification {
     std::shared_ptr<const Directory> directory;
@@ -69,10 +49,7 @@ class AccessWatcher {
   Instance instance_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime last_use_time_ ABSL_GUARDED_BY(mutex_);
   MonotonicTime retry_time_ ABSL_GUARDED_BY(mutex_);
-  absl::btree_set<int> watch_ids_ ABSL_GUARDED_BY(mutex_);  // The kernel counts them up.
-  // By a hash of the watch ID and the name.
-  RecentMap<size_t, Item> items_ ABSL_GUARDED_BY(mutex_){GetShareBytes(kWatchMemory) /
-                                                         kBytesPerItem};
+  WatchTable watches_ ABSL_GUARDED_BY(mutex_);
   std::thread thread_;
 };
 

@@ -109,6 +109,12 @@ bool JobReplay::IsTraced(std::string_view path) {
   });
 }
 
+bool JobReplay::MayHaveOmitted(const ProfileStep& read) const {
+  return std::ranges::any_of(active_releases_, [&](const Release* release) {
+    return !IsLive(release) && release->traces->MayHaveOmitted(read);
+  });
+}
+
 JobReplay::Release* JobReplay::FindRelease(const ProfileStep& step) {
   // Each live trace has only some ranges of a large file.
   const auto found = std::ranges::find_if(releases_, [&](const Release& release) {

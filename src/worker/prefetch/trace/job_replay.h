@@ -53,6 +53,8 @@ class JobReplay {
   // True if the job is in a release of which one trace describes it, and has no live trace.
   bool FollowsLearnedTrace() const;
   bool IsTraced(std::string_view path);
+  // True if a sampled trace that is being replayed may stand for `read`, although it lacks it.
+  bool MayHaveOmitted(const ProfileStep& read) const;
   // True if page-exact traces hold only some pages of `read`. The others lie outside start packs.
   bool IsSparselyTraced(const ProfileStep& read);
 
