@@ -38,10 +38,33 @@ The sample depends on the hashes of the names, so that reports of one program ag
   traces, the job waited 94,000 and 132,000 times with it.
 - No time was measured on an idle machine.
 
+## Lost reads
+
+After 0.5.0, the same job ran repeatedly on one release, each time on a new worker of eight cores, with a WAN of 100 ms and everything in tmpfs. On local disk it took 8.7 and 10.1 s. The machine had a load of
+30 to 130, and a dentry hash table of only 131,072 buckets. These are single runs. A complete sample has 183,320 files.
+
+| Run of the program | Before: s | Files of its report | Traces afterwards | After: s | Files of its report | Traces afterwards |
+|---|---|---|---|---|---|---|
+| First | 91 | 123,280 | 1 | 78 | 154,068, marked as truncated | 1 |
+| Second, also with the first one's live trace | 38 | 143,567 | 2 | 31 | 183,320 | 1 |
+| Later | 21; 25; 24 | 183,320; 148,248 | 4 | 24; 24 | | 1 |
+| Their misses | 156; 135; 157 | | | 32; 33 | | |
+
+"After" includes the changes of that time to the preloading pipeline, so its seconds and misses do not isolate [this fix](bugs/million-files-lose-reads.md). Without those changes, the
+first two reports had 153,931 and 183,320 files too. A seen job took about 2.5 times as long as on local disk both before and after.
+
+| Option | Verdict |
+|---|---|
+| Sixteen times the memory and the watches | A prototype kept 998,610 reads. Rejected: the user's other programs need watches too. |
+| Pausing the preloading while the table of watches is full | Rejected on paper: directories that the job never enters would stop it for good |
+| **Forgetting entered directories first, and marking any other loss** | Chosen |
+
+A job also counted the files that the sample omits as untraced. After 16 of them it had left its trace, and asked for a live one. They now count as neither.
+
 ## What remains
 
-- The report of a replayed job lacks about a fifth of the sample, so the origin stores it as a further trace. Two sampled traces fill a message, and the others lose absent names.
-- In one logged run such a copy became the leader, and after three fifths of the job its coarse order made the job count as unordered. That mode has no limit on its lookahead.
-  392,000 inotify events of the run matched no watched file, and 672,000 did; the queue never overflowed.
-- Not tried: counting a sampled report as a vote at a lower similarity, and limiting the lookahead by the number of watched files in every mode.
-- The mount's CPU time, 130 to 170 s at that load, did not fall, and its 240,000 listing requests remain.
+- A first job without a trace still drops 24,000 watches, because its subtree loader runs more than 32,768 directories ahead. The second job completes the trace.
+- **A bundle has room for the absent names of one such program.** A second variant got a truncated trace of 115,929 files and 328 other steps, and the first lost 19,000 steps. That variant took 42 to 49 s when unseen; its next run was not measured.
+  The names are random, and 8 MiB is the limit of released replicas.
+- The job on an inherited trace was not measured again.
+- The mount uses about 100 CPU s and 620 to 750 MB.
