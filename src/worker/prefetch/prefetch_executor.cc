@@ -219,8 +219,11 @@ void PrefetchExecutor::ConfirmCharges(std::span<const uint64_t> keys) {
     const std::vector<Charge>* charges = charges_.Find(key);
     if (charges == nullptr) continue;
     for (const auto& [stream_key, cost, is_guess, position, estimated_used_bytes] : *charges) {
+      const uint64_t max_advance_bytes =
+          is_guess ? WasteBudget::Limits::kUnlimitedBytes
+                   : kMaxAdvancePerConfirmedByte * std::max(cost.fetch_bytes, estimated_used_bytes);
       if (const PrefetchStreamPtr stream = stream_key.lock())
-        stream->budget->Confirm(cost, position);
+        stream->budget->Confirm(cost, position, max_advance_bytes);
       confirmed_bytes.Increment(static_cast<double>(estimated_used_bytes));
       should_resume |= !is_guess;
     }
@@ -373,9 +376,14 @@ void PrefetchExecutor::ChargeSlice(const PrefetchStreamPtr& stream, Slice& slice
   if (is_stored) {
     cost.content_bytes = slice.CountClaimedBytes() + kStepCostBytes * slice.steps.size();
     const uint64_t absent_bytes = CountStoredBytes(absent_blocks);
-    const uint64_t proven_percent = ChooseProvenPercent(*stream, is_unordered);
-    proven_keys =
-        ProveBlocks(slice, absent_blocks, 1 + absent_bytes * proven_percent / 100, cache_);
+    quotas_.Insert(stream.get());
+    ProofQuota& quota = *quotas_.Find(stream.get());
+    proven_keys = ProveBlocks(slice, absent_blocks,
+                              1 + quota.BeginSlice(*stream, is_unordered, absent_bytes), cache_);
+    uint64_t proven_bytes = 0;
+    for (const BlockRef& block : absent_blocks)
+      proven_bytes += proven_keys.contains(block.hash.GetPrefix()) ? block.stored_size : 0;
+    quota.EndSlice(proven_bytes);
     // A warm cache holds the blocks that jobs use and lacks the others. So the content of a mostly
     // cached slice has a proof of its own.
     if (absent_bytes <= CountStoredBytes(other_blocks))

@@ -13,6 +13,7 @@
 #include "worker/prefetch/fetch_window.h"
 #include "worker/prefetch/mapping_prober.h"
 #include "worker/prefetch/prefetch_activity.h"
+#include "worker/prefetch/proof_quota.h"
 #include "worker/prefetch/site_model.h"
 #include "worker/prefetch/slice_builder.h"
 
@@ -107,7 +108,7 @@ class PrefetchExecutor {
     WasteBudget::Cost cost;
     bool is_guess = false;
     uint64_t position = 0;
-    uint64_t estimated_used_bytes = 0;  // For a metric only. Includes blocks without a checkpoint.
+    uint64_t estimated_used_bytes = 0;  // Includes the blocks without a checkpoint.
   };
 
   // Returns null unless the target is available.
@@ -192,7 +193,9 @@ class PrefetchExecutor {
 
   // These belong to the executor's thread.
   std::map<StreamKey, std::deque<BatchPtr>, std::owner_less<>> queues_;
-  StreamKey last_stream_;                 // The stream that had the last turn.
+  StreamKey last_stream_;  // The stream that had the last turn.
+  // A new stream may reuse an address. It starts without lookahead, which resets the quota.
+  RecentMap<const PrefetchStream*, ProofQuota> quotas_{1024};
   std::deque<SlicePtr> deferred_slices_;  // They wait for space in the window.
   FetchWindow window_{GetShareBytes(kPrefetchWindowMemory), GetMaxFetchWindowBytes()};
   uint64_t running_bytes_ = 0;         // The sum of `total_bytes` after StartSlice.

@@ -219,6 +219,16 @@ TEST_F(PrefetchExecutorTest, AStoredBlockLeavesTheCacheOfDecodedBlocks) {
   EXPECT_EQ(block_cache_.Find(block), nullptr);
 }
 
+TEST_F(PrefetchExecutorTest, OneReadFarAheadKeepsTheLookahead) {
+  const PrefetchStreamPtr stream = MakeStream({.limits = {.initial_bytes = kGiB}});
+  ASSERT_OK(StartBatch(stream, {MakeRange("large", 0, 16 * kMiB)}).get());
+  const EntryPtr file = LookUp("large").value();
+  executor_->ConfirmRead(*file, 16 * kMiB - 1, 1);
+  EXPECT_GT(stream->budget->GetLookaheadBytes(), kCostPerFetchedByte * 15 * kMiB);
+  executor_->ConfirmRead(*file, 8 * kMiB, 8 * kMiB);  // The job has skipped the first half.
+  EXPECT_EQ(stream->budget->GetLookaheadBytes(), 0);
+}
+
 TEST_F(PrefetchExecutorTest, AStreamWaitsForItsBudgetAndSparesOthers) {
   PrefetchStreamPtr stream = MakeStream({.limits = {.initial_bytes = kCostPerFetchedByte * kMiB}});
   std::future<Status> limited = StartBatch(stream, {MakeRange("large")});

@@ -18,6 +18,15 @@ inline constexpr uint64_t kMaxSliceStoredBytes = 3 * kMiB;
 // The part of a slice's LAN bytes that its checkpoints prove while the job has its full lookahead.
 // Below 1 / (1 + waste_ratio), the lookahead would shrink. See journal/proven-use.md.
 inline constexpr uint64_t kSteadyProvenPercent = 55;
+// With a lookahead of this multiple of WasteBudget::Limits::initial_bytes, slices prove the lower
+// part below, and only on average; see ProofQuota. A missing proof shows only one lookahead later,
+// so a lower part or a larger surplus could exhaust the budget.
+inline constexpr uint64_t kLongLookaheadFactor = 2;
+inline constexpr uint64_t kLongLookaheadProvenPercent = 50;
+inline constexpr uint64_t kMaxSurplusProvenBytes = 16 * kMiB;
+// A read advances the job's position by at most this multiple of what it confirms. A block that a
+// later slice shares, or that an urgent slice holds, would otherwise hide the whole lookahead.
+inline constexpr uint64_t kMaxAdvancePerConfirmedByte = 2;
 // A slice may overdraw its budget by this fraction of WasteBudget::Limits::initial_bytes.
 inline constexpr uint64_t kInitialBytesPerOverdraft = 16;
 // For guesses and urgent streams, whose blocks are needed soon.

@@ -52,12 +52,13 @@ uint64_t WasteBudget::Spend(Cost cost) {
   return end_position_ += cost.GetSizeBytes();
 }
 
-void WasteBudget::Confirm(Cost cost, uint64_t position) {
+void WasteBudget::Confirm(Cost cost, uint64_t position, uint64_t max_advance_bytes) {
   if (parent_ != nullptr) parent_->Confirm(cost, /*position=*/0);
   const MutexLock lock(mutex_);
   unconfirmed_bytes_ -= GetChargedBytes(cost);
   confirmed_fetch_bytes_ += cost.fetch_bytes;
-  reached_position_ = std::max(reached_position_, position);
+  reached_position_ =
+      std::clamp(position, reached_position_, reached_position_ + max_advance_bytes);
 }
 
 void WasteBudget::RecordMiss(Cost cost) {
