@@ -13,18 +13,20 @@ The guard against dangling symlinks read a million entries after a removal, whic
 | Cache each catalog's result on the publisher's machine | Not built: a CI runner starts without that cache. |
 | A stored index that each commit maintains | Not built: it is a new format, and a commit by an origin of 0.5.0 outdates it. |
 | Cache each catalog's result by its hash alone, as the names in its targets | Not built: names such as `lib` match nearly every catalog, and only the path tells which links leave a release. |
-| **Cache it in the origin's memory, by the hash and the path** | Chosen. It needs no format, and is right for any history. |
+| Cache it in the origin's memory, by the hash and the path | Built, and replaced. Copies multiply the paths: beside a directory that was doubled 40 times, every removal ran for minutes and was then refused. `tests/test_copied_trees.py` showed it. |
+| **Cache it by the hash alone, as the names and the pairs of consecutive names** | Chosen. It needs no format, and is right for any history. |
 
 ## Decision
 
-For each catalog, `LinkIndex` keeps its child catalogs and a 32-bit key of each path that one of its links enters from outside. A query walks that graph, reads the
-catalogs that it lacks, and then those with a key of a changed tree. The publisher resolves the returned links itself, so a collision costs only a lookup.
+For each catalog, `LinkIndex` keeps its child catalogs and a 32-bit key of each name and pair in its links' targets. A link that enters `a/b` names both, or names `b` and lies below `a`.
+So a query reads the catalogs that it lacks, follows matches of the pair anywhere and matches of the name only there, and reads those catalogs. The publisher resolves the returned links itself.
 
 The publisher asks only if its own search was cut short, so smaller repositories are unaffected. Links without `..` or an absolute target are not indexed: they lie above their
-target, where the publisher lists them, and it asks for the aliases that they give, such as `app/latest`. An index of over 2 GiB, or an answer of over 16 MiB, refuses the change.
+target, where the publisher lists them, and it asks for the aliases that they give, such as `app/latest`. An index of over 2 GiB, an answer of over 16 MiB, or millions of matching copies refuse the change.
 
 ## Cost
 
+These figures are those of the replaced index by hash and path. The current one reads a copied catalog once, so they estimate a tree without copies, which was not measured.
 One run on a loaded machine, with three threads for the index. The tree had 65,536 copies of a release of 13,700 entries, 2% of them links with `..`: about 915 million entries.
 The copies share their catalogs on disk, so the figures omit disk reads.
 

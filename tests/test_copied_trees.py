@@ -37,6 +37,16 @@ def test_link_to_copies_of_an_empty_directory_does_not_block_a_removal(cluster):
     assert run_reader_command(cluster, "ls", "app").stdout.split() == ["v2"]
 
 
+def test_copies_of_a_symlink_do_not_block_another_removal(cluster):
+    cluster.publish({"v1/tool": "1", "v2/tool": "2"}, "app")
+    cluster.publish({"lib/file": "1"}, "team/build")
+    cluster.run_publisher_command("publish", "--symlink=team/build/bin/tool=../lib/file")
+    for index in range(DOUBLING_COUNT):
+        cluster.run_publisher_command("cp", "team/build", f"team/build/copy{index}")
+    cluster.run_publisher_command("rm", "app/v1")
+    assert run_reader_command(cluster, "ls", "app").stdout.split() == ["v2"]
+
+
 def test_origin_stops_after_a_rollback_between_copied_trees(cluster):
     revision = publish_doubled_tree(cluster, {"file": "1"}, "team/build")
     cluster.run_publisher_command("rm", "team/build")

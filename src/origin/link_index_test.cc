@@ -47,7 +47,7 @@ class LinkIndexTest : public testing::Test {
   std::vector<std::string> FindLinks(const ObjectRef& root, const std::string& path,
                                      std::vector<uint32_t> name_keys = {}) {
     const auto paths = index_.FindIncomingLinks(
-        root, {{ComputeLinkKey(path)}, std::move(name_keys)}, MonotonicTime::max());
+        root, {{ParseTreePath(path).value()}, std::move(name_keys)}, MonotonicTime::max());
     std::vector<std::string> texts;
     for (const TreePath& link : paths.value().value_or(std::vector<TreePath>{{"unfinished"}}))
       texts.push_back(FormatTreePath(link));
@@ -71,6 +71,14 @@ TEST_F(LinkIndexTest, FindsTheLinksThatEnterAPathFromOutside) {
   EXPECT_THAT(FindLinks(root, "/app/v1"), ElementsAre());
 }
 
+TEST_F(LinkIndexTest, FindsALinkThatNamesOnlyTheLastComponent) {
+  const ObjectRef root = BuildTree("../other/../11/tool");
+  EXPECT_THAT(FindLinks(root, "/views/11"), ElementsAre("/views/10/tool"));
+  load_count_ = 0;
+  EXPECT_THAT(FindLinks(root, "/elsewhere/tool"), ElementsAre());
+  EXPECT_EQ(load_count_, 0);
+}
+
 TEST_F(LinkIndexTest, ReadsOnlyChangedAndMatchingCatalogs) {
   EXPECT_THAT(FindLinks(BuildTree("../../old"), "/old"), ElementsAre("/views/10/tool"));
   EXPECT_GT(load_count_.exchange(0), 2 * kViewCount);
@@ -84,7 +92,7 @@ TEST_F(LinkIndexTest, ReadsOnlyChangedAndMatchingCatalogs) {
 TEST_F(LinkIndexTest, ContinuesAfterTheDeadline) {
   const ObjectRef root = BuildTree("../../old");
   int call_count = 1;
-  const IncomingLinkQuery query{{ComputeLinkKey("/old")}};
+  const IncomingLinkQuery query{{TreePath{"old"}}};
   while (!index_.FindIncomingLinks(root, query, MonotonicTime()).value())
     ASSERT_LT(++call_count, 10);
   EXPECT_GT(call_count, 1);
@@ -106,7 +114,7 @@ TEST_F(LinkIndexTest, FailsBeyondItsMemoryLimit) {
 }
 
 TEST(IncomingLinksTest, GoldenMessagesAreDecoded) {
-  const IncomingLinkQuery query{{ComputeLinkKey("/app/v1")}, {ComputeLinkKey("v1"), UINT32_MAX}};
+  const IncomingLinkQuery query{{TreePath{"app", "v1"}}, {ComputeLinkKey("v1"), UINT32_MAX}};
   EXPECT_EQ(DecodeIncomingLinkQuery(
                 LoadGoldenFile("publish-find-links-v1", EncodeIncomingLinkQuery(query)))
                 .value(),

@@ -24,15 +24,9 @@ std::optional<TreePath> AppendNames(TreePath path, std::span<const std::string_v
   return path;
 }
 
-void WriteKeys(ByteWriter& writer, const std::vector<uint32_t>& keys) {
-  writer.WriteVarint(keys.size());
-  for (const uint32_t key : keys) writer.WriteVarint(key);
-}
-
-std::vector<uint32_t> ReadKeys(ByteReader& reader) {
-  return ReadList(reader, kMaxLinkQueryKeyCount, [](ByteReader& input) {
-    return static_cast<uint32_t>(input.ReadVarint(UINT32_MAX));
-  });
+void WritePaths(ByteWriter& writer, const std::vector<TreePath>& paths) {
+  writer.WriteVarint(paths.size());
+  for (const TreePath& path : paths) WriteTreePath(writer, path);
 }
 
 }  // namespace
@@ -60,22 +54,24 @@ std::vector<TreePath> ListLexicalTargets(const TreePath& directory, std::string_
 
 std::string EncodeIncomingLinkQuery(const IncomingLinkQuery& query) {
   ByteWriter writer;
-  WriteKeys(writer, query.path_keys);
-  WriteKeys(writer, query.name_keys);
+  WritePaths(writer, query.paths);
+  writer.WriteVarint(query.name_keys.size());
+  for (const uint32_t key : query.name_keys) writer.WriteVarint(key);
   return writer.TakeBytes();
 }
 
 StatusOr<IncomingLinkQuery> DecodeIncomingLinkQuery(std::string_view bytes) {
   ByteReader reader(bytes);
-  IncomingLinkQuery query{ReadKeys(reader)};
-  query.name_keys = ReadKeys(reader);
+  IncomingLinkQuery query{ReadList(reader, bytes.size(), ReadTreePath)};
+  query.name_keys = ReadList(reader, kMaxLinkQueryKeyCount, [](ByteReader& input) {
+    return static_cast<uint32_t>(input.ReadVarint(UINT32_MAX));
+  });
   return FinishDecoding(reader, std::move(query), "query for symlinks");
 }
 
 std::string EncodeLinkPaths(const std::vector<TreePath>& paths) {
   ByteWriter writer;
-  writer.WriteVarint(paths.size());
-  for (const TreePath& path : paths) WriteTreePath(writer, path);
+  WritePaths(writer, paths);
   return writer.TakeBytes();
 }
 

@@ -10,14 +10,15 @@
 
 namespace zenith {
 
-inline constexpr size_t kMaxLinkQueryKeyCount = 500'000;  // Of each list.
+inline constexpr size_t kMaxLinkQueryKeyCount = 500'000;
+inline constexpr size_t kLinkQueryPathBytes = 2
+                                              << 20;  // A query ends with the path that passes it.
 
-// Keys collide, so an answer may have further links.
 struct IncomingLinkQuery {
   bool operator==(const IncomingLinkQuery&) const = default;
 
-  std::vector<uint32_t> path_keys;  // ComputeLinkKey of each FormatTreePath.
-  // Unless empty, a link's target must also have one of these names.
+  std::vector<TreePath> paths;
+  // Unless empty, a link's target must also have a name with one of these ComputeLinkKey values.
   std::vector<uint32_t> name_keys;
 };
 

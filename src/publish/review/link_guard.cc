@@ -171,9 +171,11 @@ class BrokenLinkFinder {
     }
     AddAliases(scopes);
     for (auto scope = scopes.begin(); scope != scopes.end() && !description_;) {
-      query.path_keys.clear();
-      for (; scope != scopes.end() && query.path_keys.size() < kMaxLinkQueryKeyCount; ++scope)
-        query.path_keys.push_back(ComputeLinkKey(FormatTreePath(*scope)));
+      query.paths.clear();
+      for (size_t size = 0; scope != scopes.end() && size < kLinkQueryPathBytes; ++scope) {
+        query.paths.push_back(*scope);
+        size += FormatTreePath(*scope).size();
+      }
       const StatusOr<std::vector<TreePath>> paths = find_links(query);
       if (absl::IsFailedPrecondition(paths.status())) {
         description_ = fmt::format("a symlink may lead to a removed path, but {}", paths.status());
