@@ -1,5 +1,6 @@
 """The kernel never kills a mount for exceeding its cgroup's memory limit."""
 
+import mmap
 import os
 import random
 import subprocess
@@ -12,6 +13,7 @@ from harness import run_zenith, wait_until
 from harness.cgroups import create_cgroup, write_cgroup_wrapper
 from harness.cluster import sum_metric
 from harness.processes import TIMEOUT_SECONDS
+from test_replay_counts import list_page_residency
 
 LIMIT_BYTES = 128 << 20
 
@@ -100,6 +102,31 @@ def test_preloaded_pages_are_active_so_that_reclaim_takes_older_ones_first(clust
     wait_until(lambda: get_preloaded_bytes() > 3 << 20)
     wait_until(lambda: read_memory_statistic(limited_mount.cgroup, "active_file")
                > get_preloaded_bytes() / 2)
+
+
+def test_a_directory_that_is_read_much_later_is_not_preloaded_with_its_sibling(
+        cluster, limited_mount):
+    """Reclaim would evict its pages before the job reads them."""
+    if len(os.sched_getaffinity(0)) < 2:
+        pytest.skip("a mount with one core does not preload")
+    file_bytes = 64 << 10
+    names = [f"{directory}/{index:03}" for directory, count in
+             [("start", 3), ("package/early", 2), ("middle", 400), ("package/late", 16)]
+             for index in range(count)]
+    files = {name: f"{name:{file_bytes}}" for name in names}
+    profile = "".join(f"0 {file_bytes} {file_bytes} {name}\n" for name in names)
+    files[".zenith-profiles/job"] = "zenith-profile 1\n" + profile
+    limited_mount.wait_for_revision(cluster.publish(files, "/app")["revision"])
+    run_zenith("run", limited_mount.path, "--", "sh", "-c", "cd $0; cat start/00[012]",
+               limited_mount.path / "app")
+
+    def count_cached_bytes(directory):
+        paths = (limited_mount.path / "app" / directory).iterdir()
+        return sum(sum(list_page_residency(path)) for path in paths) * mmap.PAGESIZE
+
+    wait_until(lambda: count_cached_bytes("middle") > 2 << 20)
+    assert count_cached_bytes("package/early") > 0
+    assert count_cached_bytes("package/late") == 0
 
 
 def test_lookups_of_absent_names_of_every_length(cluster, limited_mount):

@@ -45,6 +45,6 @@ uint64_t ComputeMaxInodeCount(uint64_t limit_bytes) {
 
 uint64_t GetMaxInodeCount() { return ComputeMaxInodeCount(GetMemoryLimit()); }
 
-uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / 16; }
+uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / (IsMemoryScarce() ? 32 : 16); }
 
 }  // namespace zenith

@@ -75,6 +75,9 @@ inline constexpr uint64_t kContinuationBytes = 2 * kMiB;
 // requests and decompresses each block once. So is this much of a file, because the order of its
 // page faults differs between builds.
 inline constexpr uint64_t kMaxGroupBytes = 4096 * kKiB;
+// The size of that subtree if IsMemoryScarce. A job may read parts of a subtree much later, when
+// reclaim has evicted their pages.
+inline constexpr uint64_t kMaxLowMemoryGroupBytes = 256 * kKiB;
 // The packs that cross the WAN ahead of a job: its bandwidth-delay product is 125 MB at 10 Gbit/s
 // and 100 ms.
 inline constexpr uint64_t kDistantWindowBytes = 256 * kMiB;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "trace/path_lookup.h"
+#include "worker/content/memory_budget.h"
 #include "worker/prefetch/tuning.h"
 
 namespace zenith {
@@ -267,7 +268,7 @@ void TraceReplay::TakeUnits(Cursor& cursor, Kind kind, int64_t& remaining_bytes)
     const uint32_t unit = current.trace < 0 ? index : model_.GetOrder(current.trace)[index];
     if (!IsSelected(current, unit)) continue;
     if (current.trace >= 0) {
-      group = FindGroup(unit, kMaxGroupBytes);
+      group = FindGroup(unit, IsMemoryScarce() ? kMaxLowMemoryGroupBytes : kMaxGroupBytes);
       group.name_traces = 1U << current.trace;
       continue;
     }
