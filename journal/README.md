@@ -13,7 +13,7 @@ An entry describes the code and the figures of its time, and names at its top an
 | Replication | [Protocol](replication-protocol.md), [durability and garbage collection](repository-store.md), [sync](replica-sync.md), [stale servers and corrupt objects](stale-servers.md), [one state machine](replication-state-machine.md), [copies during an upload](upload-copies.md), [a clean stop](clean-stop.md), [the standby](standby-origin.md), [the origin at scale](origin-at-scale.md) |
 | Sites | [Hit path](proxy-hit-path.md), [partial packs](partial-packs.md), [disk cache](disk-cache.md), [WAN connections](wan-connections.md), [reports](site-reports.md), [peer exchange](peer-exchange.md), [peer sets](peer-sets.md), [block claims](block-claims.md), [siblings](siblings.md), [spreading over replicas](replica-balancing.md), [early ranges](early-ranges.md), [tiny objects](tiny-objects.md) |
 | Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [backup proxies and published replicas](changing-sources.md), [slow and faulty sources](failure-model.md), [one verifier and one state machine](fetch-state-machine.md), [new mounts](new-mounts.md), [freshness and health](freshness.md), [retries of an unhealthy mount](read-health-retries.md), [miss latency](miss-latency.md) |
-| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [checkpoints](checkpoints.md), [an exact bound on waste](proven-use.md), [the CPU time of a cold start](cold-start-cpu.md), [the cost of preloaded names](preloaded-names.md), [proof by inotify](watched-reads.md), [proof by mapped pages](mapped-pages.md), [whole subtrees](bulk-subtrees.md), [where a large job waits](dense-jobs.md), [unseen jobs](unseen-jobs.md), [FUSE, EROFS or composefs](kernel-interfaces.md) |
+| Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [checkpoints](checkpoints.md), [an exact bound on waste](proven-use.md), [the CPU time of a cold start](cold-start-cpu.md), [the cost of preloaded names](preloaded-names.md), [proof by inotify](watched-reads.md), [proof by mapped pages](mapped-pages.md), [whole subtrees](bulk-subtrees.md), [where a large job waits](dense-jobs.md), [staying ahead of it](preload-pipeline.md), [unseen jobs](unseen-jobs.md), [FUSE, EROFS or composefs](kernel-interfaces.md) |
 | Traces | [Learning and pushing](trace-learning.md), [which traces are kept](trace-selection.md), [mapping to a rebuilt release](trace-inheritance.md), [a job right after a publish](early-jobs.md), [index pages and package trees](index-pages.md), [per directory](directory-traces.md), [a million files](sampled-traces.md), [live traces](live-traces.md), [exact sampling](exact-sampling.md), [what a replayed job reports](reported-files.md), [real programs](real-programs.md) |
 | The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [inode numbers](inode-numbers.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
 | Deployment | [Job pinning](job-pinning.md), [the shared cache](shared-cache.md), [Kubernetes](csi-plugin.md), [proxy discovery](proxy-discovery.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md), [pilots](pilot-jobs.md), [exports](exports.md), [64-bit Arm](arm-packages.md) |
