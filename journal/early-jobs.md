@@ -15,6 +15,10 @@ machine with a load of 30 to 130. These are single runs, and a repetition differ
 | The predecessor's bundle is listed at once | | 6.6 | | 3 | 1,229 |
 | Faster inheritance | 8.1 | 7.4; 7.9 | 6.9 | 2 | 1,230 |
 | A bundle of only the objects is listed next | 6.8 | 5.6 | 5.2 | 37 | 1,230 |
+| 43fb6b53, with the faster preloading, alternating | 6.5; 6.3 | 4.9; 4.8 | 4.5; 4.1 | 34; 48 | 1,230 |
+
+Real programs at adoption, on four cores with a LAN of 0.3 ms, alternating before and after all three changes: ROOT took 9.7 and 9.6 s, and then 5.6 and 6.1. SciPy took 3.2 and 2.3 s, and then 3.3 and 2.4.
+A publish of one file beside the large bundle had medians of 26 to 96 ms before and 25 to 94 ms after, in nine alternating series. The disk was busy, so that shows no small difference.
 
 ## The trace
 
@@ -66,6 +70,7 @@ An origin repeats the same inheritance after its state is reset. The resulting b
 
 ## What remains
 
+- **A job at adoption takes 2.0 to 2.2 s more than one after the push,** and the target was 2 s. Its new content needs 2 s on the WAN.
 - **The push begins 0.4 s after a job can see the release,** and needs another 0.9 s to fill the link.
 - About 2.5 s of the inheritance are serial: encoding both versions of the bundle 0.6 s, joining the stored traces 0.5, building the mapped set 0.4, nearby packs 0.25, and decoding twice 0.2.
   Nothing waits for them now but the mapped ranges and the new files.

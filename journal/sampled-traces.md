@@ -51,7 +51,7 @@ After 0.5.0, the same job ran repeatedly on one release, each time on a new work
 | Their misses | 156; 135; 157 | | | 32; 33 | | |
 
 "After" includes the changes of that time to the preloading pipeline, so its seconds and misses do not isolate [this fix](bugs/million-files-lose-reads.md). Without those changes, the
-first two reports had 153,931 and 183,320 files too. A seen job took about 2.5 times as long as on local disk both before and after.
+first two reports had 153,931 and 183,320 files too. A seen job took about 2.5 times as long as on local disk both before and after. On the final traces, 0.5.0 took 47 s.
 
 | Option | Verdict |
 |---|---|
