@@ -30,17 +30,30 @@ One run each at 92560db4, at the lowest load.
 A job that has used the fraction u of a release may have fetched 2u + 0.05 of it. If nothing tells which package is next, it misses the integral of (0.95 - 2u) / (1 - u) up to
 u = 0.475: **27% of its bytes must be loaded on entry.** Unread files in fetched blocks raise that, and popular packages lower it. The job loaded 34% of its stored bytes so.
 With 110 entries of two round trips, 400 MB at 500 MB/s and 28,900 lookups of 21 µs, an unseen job needs 1.9 s more than a seen one. So 1.3 times a seen job is out of reach within the bound.
+3 times local disk is not, but it needs entries near this limit, and they take 40 ms each instead of 12.
 
 ## Changes
 
 | Change | Why | Its gain |
 |---|---|---|
 | The order of a trace has a waste ratio of 0.95 instead of 0.85 | ROOT uses about 60% of what it fetches. At 0.85 its budget then hardly grows. | ROOT's pages that were loaded after a miss: 201 to 147 MB seen, and 204 to 172 unseen. The unseen job, simulated: 1,434 to 1,337 MB on entry. |
-| The first 60% of the packages prove every block, and the rest only what needs no checkpoint | An unproven block holds its cost forever, and a late proof is useless | Simulated: 1,337 to 1,194 MB on entry, and 105 entries instead of 118 |
-| Packages are ranked by the rate at which the traces enter them, and an entry counts as 4 MiB instead of 8 | A package holds its cost until the job enters it. The old weights spanned only a factor of 5. | Simulated: 1,194 to 1,010 MB, but 114 entries |
-| All three | | Measured: 1,210 to 950 MB on entry, with 107 entries instead of 105 and 4,400 checkpoints instead of 4,100 |
 | A dense job hints its directory without waiting for a miss on the WAN | The site has the traced packs and lacks the others, so it seemed warm. This also removed a stream. | The waits for the WAN end after 2.0 s instead of 3.0, in one run each. Their sum did not change. |
 | [Libraries that a subtree load has skipped are read ahead](bugs/skipped-libraries-lack-read-ahead.md) | | Two libraries had taken 1.2 s at 10 ms |
+
+## Fewer bytes on entry, and no time: withdrawn
+
+5291a26c had two more changes, which are now [a patch](experiments/package_ranking.patch).
+
+| Change | Why | Its gain |
+|---|---|---|
+| The first 60% of the packages prove every block, and the rest only what needs no checkpoint | An unproven block holds its cost forever, and a late proof is useless | Simulated: 1,337 to 1,194 MB on entry, and 105 entries instead of 118 |
+| Packages are ranked by the rate at which the traces enter them, and an entry counts as 4 MiB instead of 8 | A package holds its cost until the job enters it. The old weights spanned only a factor of 5. | Simulated: 1,194 to 1,010 MB, but 114 entries |
+| Both, with the higher ratio | | Measured: 1,210 to 950 MB on entry, with 107 entries instead of 105 and 4,400 checkpoints instead of 4,100 |
+
+With 20,000 files of 150 KB and `--seed 2`, 1,400 MB on entry became 1,100, for 7,800 checkpoints instead of 6,600. That job took 4.8 s instead of 4.2, in one run each under load.
+**On an idle machine, with `--tree-files 400000 --seed 2`, the commit was 3% slower than its parent:** 12.35 s (12.05 to 12.40) against 11.95 (11.54 to 11.99), in three alternating
+runs, with 1,833 and 1,822 MB on the LAN. The wrong guess was that the bytes on entry decide the time. The ranking adds entries, and the proofs add checkpoints, but we did not separate them.
+That run included the three changes that remain, which were not timed by themselves.
 
 ## No gain
 

@@ -94,7 +94,6 @@ void CutOutCheckpoints(Slice& slice, std::vector<Candidate> checkpoints, BlockCa
 }  // namespace
 
 uint64_t ChooseProvenPercent(const PrefetchStream& stream, bool is_unordered) {
-  if (stream.proven_percent) return *stream.proven_percent;
   // Only the urgent slices of such a job are read while its budget still limits it.
   if (is_unordered) return stream.is_urgent ? 100 : kSteadyProvenPercent;
   const bool has_spare_budget = stream.HasSpareBudget();

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -43,7 +42,6 @@ struct PrefetchStream {
   // For kSite: hints name only the predicted blocks. A stream that reaches each pack in many small
   // batches would split it into as many WAN requests.
   bool hints_ranges = false;
-  std::optional<uint64_t> proven_percent;  // If set, ChooseProvenPercent returns it.
 };
 using PrefetchStreamPtr = std::shared_ptr<const PrefetchStream>;
 

@@ -16,7 +16,7 @@ class ProofQuota {
   // Returns the part of `fetched_bytes` that the next slice of `stream` must prove.
   uint64_t BeginSlice(const PrefetchStream& stream, bool is_unordered, uint64_t fetched_bytes) {
     uint64_t percent = ChooseProvenPercent(stream, is_unordered);
-    if (!stream.proven_percent && !stream.is_urgent && !is_unordered &&
+    if (!stream.is_urgent && !is_unordered &&
         stream.GetAvailableBytes() + stream.budget->GetLookaheadBytes() >
             kLongLookaheadFactor * stream.limits.initial_bytes) {
       percent = std::min(percent, kLongLookaheadProvenPercent);

@@ -38,11 +38,7 @@ JobReplay::JobReplay(const PrefetchContext& context, const MountedTree& tree, Pr
       queues_{{{TraceReplay::Kind::kNearby,
                 MakeStream({target, budget_, kNearbyLimits, /*is_urgent=*/true})},
                {TraceReplay::Kind::kOrdered, MakeStream({target, budget_, kOrderedLimits,
-                                                         /*is_urgent=*/false})}}},
-      first_package_stream_(MakeStream(
-          {.target = target, .budget = budget_, .limits = kOrderedLimits, .proven_percent = 100})),
-      last_package_stream_(MakeStream(
-          {.target = target, .budget = budget_, .limits = kOrderedLimits, .proven_percent = 0})) {}
+                                                         /*is_urgent=*/false})}}} {}
 
 void JobReplay::AddTraces(const ReleaseTracesPtr& traces) {
   if (traces->model.trace_count() == 0) return;
@@ -253,12 +249,6 @@ void JobReplay::Refill() {
       [](const Release* release) { return IsLive(release) && release->is_exhausted; });
 }
 
-const PrefetchStreamPtr& JobReplay::SelectStream(const Queue& queue,
-                                                 const TraceReplay& replay) const {
-  if (queue.kind != TraceReplay::Kind::kOrdered || !replay.PredictsPackages()) return queue.stream;
-  return replay.HasTakenMostPackages() ? last_package_stream_ : first_package_stream_;
-}
-
 void JobReplay::RefillQueue(const Queue& queue, Release& release) {
   release.replay.SetDense(pattern_->is_dense);
   release.replay.SetShared(release.traces->replay_count > 1);
@@ -270,10 +260,9 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
           ? (release.replay.IsNewDenseJob() ? 8 : 2) * kMaxNearbyChunkBytes
           : std::min(kMaxQueuedReplayBytes, context_.executor().max_lookahead_bytes() / 4);
   const uint64_t reserved_bytes = release.replay.GetReservedBytes(queue.kind, *budget_);
-  const PrefetchStreamPtr& stream = SelectStream(queue, release.replay);
   std::vector<Chunk> chunks;
   while (*queue.queued_bytes < max_queued_bytes &&
-         *queue.queued_bytes + reserved_bytes < stream->GetAvailableBytes()) {
+         *queue.queued_bytes + reserved_bytes < queue.stream->GetAvailableBytes()) {
     std::vector<uint32_t> units = release.replay.TakeChunk(queue.kind);
     if (units.empty() && queue.kind == TraceReplay::Kind::kOrdered) release.is_exhausted = true;
     if (units.empty()) break;
@@ -293,7 +282,7 @@ void JobReplay::RefillQueue(const Queue& queue, Release& release) {
            on_room();
          }});
   }
-  if (!chunks.empty()) SubmitChunks(release, stream, std::move(chunks));
+  if (!chunks.empty()) SubmitChunks(release, queue.stream, std::move(chunks));
 }
 
 void JobReplay::SubmitChunks(const Release& release, const PrefetchStreamPtr& stream,

@@ -93,7 +93,6 @@ class JobReplay {
   void FetchCatalogs(Release& release);
   // Removes those of `units` that the traces of another Release have predicted.
   void RemoveRepeatedUnits(const Release& release, std::vector<uint32_t>& units);
-  const PrefetchStreamPtr& SelectStream(const Queue& queue, const TraceReplay& replay) const;
   void RefillQueue(const Queue& queue, Release& release);
   // Resolves the paths of `chunks` on the pool, and submits each unit as soon as its catalogs are
   // loaded. One task takes the chunks in order, so that later ones do not spend the budget first.
@@ -105,9 +104,6 @@ class JobReplay {
   const std::shared_ptr<WasteBudget> budget_ = std::make_shared<WasteBudget>();
   const std::shared_ptr<ReadPattern> pattern_;
   const std::array<Queue, 2> queues_;
-  // They replace the stream of kOrdered while TraceReplay::PredictsPackages.
-  const PrefetchStreamPtr first_package_stream_;
-  const PrefetchStreamPtr last_package_stream_;
   const PrefetchStreamPtr distant_stream_ =
       MakeStream({.target = PrefetchTarget::kSite, .hints_ranges = true});
   const PrefetchStreamPtr live_distant_stream_ = MakeStream({PrefetchTarget::kSite});

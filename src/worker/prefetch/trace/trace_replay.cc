@@ -18,13 +18,7 @@ constexpr uint64_t kMinPackageCount = 4;
 // without reading its checkpoint.
 constexpr size_t kMaxInferredGap = 2;
 // The round trips on entering a package take as long as preloading this much of it.
-constexpr double kPackageEntryBytes = 4 * kMiB;
-// As fractions of a trace: the time that every package takes to be reached, and the position that
-// stands for a package that the trace lacks.
-constexpr double kMinPackagePosition = 0.02;
-constexpr double kLackedPackagePosition = 1.5;
-// A job affords all packages once it has proven about half of their bytes.
-constexpr uint64_t kProvenPackagePercent = 60;
+constexpr double kPackageEntryBytes = 8 * kMiB;
 // More would fill the executor's queue, which then refuses the chunks of the job.
 constexpr size_t kMaxDistantUnitsPerCall = 1 << 14;
 // Of the units of a sampled trace: 30,000 to 100,000 files. The mount would forget the watches of
@@ -162,7 +156,7 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
       const TraceUnit& item = model_.units()[unit];
       if (states_[unit].is_inferred || !is_probable(item.traces)) continue;
       // These are the names and listings of other programs, which later runs would preload in vain.
-      if (item.kind != StepKind::kRead && PredictsPackages()) continue;
+      if (item.kind != StepKind::kRead && is_dense_ && IsUnordered()) continue;
       states_[unit].is_deferred = !is_shared_ && item.kind == StepKind::kRead &&
                                   !used_files_[item.path_index] &&
                                   reported_classes_.contains(GetFileClass(item.path_index));
@@ -201,7 +195,7 @@ void TraceReplay::AddNearbyCursors(uint32_t path_index, std::string_view entered
     }
   }
   // For a dense job in a new order, it would only load other packages ahead of the entered one.
-  if (!PredictsPackages())
+  if (!is_dense_ || !ranking_.IsUnordered())
     cursors.insert(ranking_.IsUnordered() ? cursors.end() : cursors.begin(), continuation);
   AddUrgentCursors(cursors);
 }
@@ -306,7 +300,6 @@ std::vector<uint32_t> TraceReplay::TakeChunk(Kind kind) {
   chunks.emplace_back();
   kind == Kind::kNearby ? FillNearbyChunk() : FillOrderedChunk();
   std::vector<uint32_t> units = chunks.back().units;
-  taken_bytes_ += chunks.back().cost_bytes;
   if (units.empty()) chunks.pop_back();
   return units;
 }
@@ -329,26 +322,23 @@ std::vector<TraceReplay::Cursor> TraceReplay::RankPackages() const {
     if (model_.units()[unit].kind != StepKind::kRead) continue;
     Cursor package = FindGroup(unit, GetMaxPackageBytes());
     package.traces = package.name_traces = traces;
-    double position_sum = kMinPackagePosition * std::popcount(traces);
+    // The earlier the traces reach a package, the sooner this job will, and so refund its cost.
+    double urgency = 0;
     TraceMask unseen_traces = traces;
     for (; unit < package.end_index; ++unit) {
       for (TraceMask found = model_.units()[unit].traces & unseen_traces; found != 0;
            found &= found - 1) {
         const int trace = std::countr_zero(found);
         const auto step_count = static_cast<double>(model_.GetOrder(trace).size());
-        position_sum += model_.GetPosition(trace, unit) / step_count;
+        urgency += 1 / (0.25 + model_.GetPosition(trace, unit) / step_count);
         unseen_traces &= ~(1U << trace);
       }
     }
     --unit;
-    // A package holds its cost until the job enters it. So its priority is the rate at which the
-    // traces enter it, times the wait that each of its bytes saves.
-    position_sum += kLackedPackagePosition * std::popcount(unseen_traces);
-    const double entry_rate = std::popcount(traces & ~unseen_traces) / position_sum;
     const auto cost_bytes =
         static_cast<double>(model_.GetCostBytes(package.index, package.end_index));
-    if (entry_rate > 0)
-      packages.emplace_back(entry_rate * (1 + kPackageEntryBytes / cost_bytes), package);
+    if (urgency > 0)
+      packages.emplace_back(urgency * (1 + kPackageEntryBytes / cost_bytes), package);
   }
   std::ranges::stable_sort(packages, {}, &std::pair<double, Cursor>::first);
   std::vector<Cursor> cursors;
@@ -357,18 +347,10 @@ std::vector<TraceReplay::Cursor> TraceReplay::RankPackages() const {
   return cursors;
 }
 
-bool TraceReplay::HasTakenMostPackages() const {
-  return packages_ && 100 * taken_bytes_ >= kProvenPackagePercent * package_bytes_;
-}
-
 void TraceReplay::FillOrderedChunk() {
-  if (PredictsPackages()) {
-    if (!packages_) {
-      packages_ = RankPackages();
-      package_bytes_ = 0;
-      for (const Cursor& package : *packages_)
-        package_bytes_ += model_.GetCostBytes(package.index, package.end_index);
-    }
+  const bool is_unordered = ranking_.IsUnordered();
+  if (is_unordered && is_dense_) {
+    if (!packages_) packages_ = RankPackages();
     auto remaining_bytes = static_cast<int64_t>(kMaxChunkBytes);
     for (; !packages_->empty(); packages_->pop_back()) {
       TakeUnits(packages_->back(), Kind::kOrdered, remaining_bytes);
@@ -376,7 +358,6 @@ void TraceReplay::FillOrderedChunk() {
     }
     return;
   }
-  const bool is_unordered = ranking_.IsUnordered();
   if (!is_unordered && slow_start_.new_bytes >= slow_start_.max_new_bytes) return;
   if (IsLeaderSampled() && ordered_bytes_ > progress_bytes_ + kMaxSampledLookaheadBytes) return;
   const uint64_t earlier_bytes =
@@ -432,7 +413,7 @@ void TraceReplay::ForgetChunks() {
   chunks_ = {};
   packages_.reset();
   slow_start_ = {.is_last_chunk_new = false};
-  ordered_bytes_ = taken_bytes_ = 0;
+  ordered_bytes_ = 0;
   ordered_cursor_.index =
       std::min(ranking_.GetPosition(ranking_.leader()), ordered_cursor_.end_index);
 }

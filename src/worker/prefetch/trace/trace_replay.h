@@ -44,12 +44,6 @@ class TraceReplay {
   // True for a dense job that no trace describes. It probably uses what any similar trace does.
   bool IsNewDenseJob() const { return is_dense_ && ranking_.selection().agreeing_traces == 0; }
 
-  // True for a dense job that follows no trace's order. kOrdered then predicts whole packages.
-  bool PredictsPackages() const { return is_dense_ && IsUnordered(); }
-  // True once so few packages are left that the job will afford them before it reads the next one
-  // that kOrdered predicts. A checkpoint in that one would refund its cost too late.
-  bool HasTakenMostPackages() const;
-
   // See TraceAttributes::is_sampled.
   bool IsLeaderSampled() const { return model_.GetAttributes(ranking_.leader()).is_sampled; }
   // True if a trace holds the job's files so far, nearly in its order.
@@ -135,8 +129,6 @@ class TraceReplay {
   Cursor ordered_cursor_;
   // The rest of RankPackages. It replaces `ordered_cursor_` for an unordered, dense job.
   std::optional<std::vector<Cursor>> packages_;
-  uint64_t package_bytes_ = 0;  // The cost of all that RankPackages has returned.
-  uint64_t taken_bytes_ = 0;    // The cost of all chunks.
   bool was_unordered_ = false;
   bool is_dense_ = false;
   bool is_shared_ = false;

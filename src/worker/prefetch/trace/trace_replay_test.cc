@@ -443,48 +443,6 @@ TEST(TraceReplayTest, ADenseJobInANewOrderInfersNoAbsentName) {
   }
 }
 
-// Returns a trace of the packages "0" to "399". The first has 100 files, and the others have 8.
-Trace MakePackages() {
-  Trace trace = MakeTrace({"0"}, 100);
-  for (int package = 1; package < 400; ++package) {
-    const Trace part = MakeTrace({std::to_string(package)}, 8);
-    trace.steps.insert(trace.steps.end(), part.steps.begin(), part.steps.end());
-  }
-  return trace;
-}
-
-void EnterPackagesInReverse(WatchedJob& job) {
-  job.replay.SetDense(true);
-  for (int package = 390; package > 0; package -= 40) job.RequestRead(fmt::format("{}/0", package));
-  ASSERT_TRUE(job.replay.PredictsPackages());
-}
-
-TEST(TraceReplayTest, ALargePackageThatTracesEnterFirstPrecedesMostSmallOnes) {
-  WatchedJob job(MakePackages());
-  EnterPackagesInReverse(job);
-  size_t chunk_count = 0;
-  const auto is_in_first_package = [](uint32_t unit) { return unit < 100; };
-  while (
-      chunk_count < 100 &&
-      std::ranges::none_of(job.replay.TakeChunk(TraceReplay::Kind::kOrdered), is_in_first_package))
-    ++chunk_count;
-  EXPECT_LT(chunk_count, 8);  // Of 35.
-}
-
-TEST(TraceReplayTest, OnlyTheLastPackagesNeedNoProof) {
-  WatchedJob job(MakePackages());
-  EnterPackagesInReverse(job);
-  size_t proven_count = 0;
-  size_t unproven_count = 0;
-  for (size_t unit_count = 1; unit_count > 0;) {
-    size_t& total_count = job.replay.HasTakenMostPackages() ? unproven_count : proven_count;
-    unit_count = job.replay.TakeChunk(TraceReplay::Kind::kOrdered).size();
-    total_count += unit_count;
-  }
-  EXPECT_GT(proven_count, unproven_count);
-  EXPECT_GT(unproven_count, proven_count / 2);
-}
-
 TEST(TraceReplayTest, FalseTracesCannotDisplaceATrueOne) {
   std::vector<Trace> traces;
   for (int index = 0; index < 11; ++index) {
