@@ -20,7 +20,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
     table.AddReport(*report, kNow).IgnoreError();
   const GridState& state = table.GetState(1, kNow);
   ZENITH_CHECK(DecodeGridState(EncodeGridState(state, /*includes_usage=*/true)).ok());
-  const std::string page = RenderGridPage({"name", state, {}, std::vector<FoundRelease>(1), 1});
+  const std::vector<ReleaseAge> ages(1);
+  const std::string page =
+      RenderGridPage({"name", state, {}, std::vector<FoundRelease>(1), ages, 0, 1});
   ZENITH_CHECK(page.find("<script") == std::string::npos);
   return 0;
 }
