@@ -388,6 +388,15 @@ def test_job_starts_with_its_exact_environment(node):
     assert not any(word.startswith(("SHLVL=", "_=")) for word in words)
 
 
+def test_job_script_without_an_interpreter_line_runs_in_bash(node):
+    node.write_script("job", "")
+    (node.shared_directory / "job").write_text('words=("$@"); echo "${words[1]}"\n')
+    start_htcondor(node, "USER_JOB_WRAPPER =\n")
+    node.run("$AS_USER condor_submit executable=job 'arguments=one two' output=job.out "
+             "log=job.log /dev/null -queue 1")
+    assert node.run("condor_wait job.log >/dev/null; cat job.out") == "two"
+
+
 def test_job_is_pinned_without_the_program_that_saves_its_environment(node):
     node.run("mount --bind /dev/null /usr/libexec/zenith/htcondor-job-environment")
     node.write_script("job", "ls /mnt/sw/.zenith")

@@ -144,6 +144,23 @@ def test_purged_file_is_not_imported_under_a_new_path(cluster, old, tree, option
     assert list_copies(cluster.origin.directory, secret[:64]) == []
 
 
+def test_large_file_is_downloaded_once_after_a_purge(cluster, old, tree):
+    old.publish(tree)
+    run_import(cluster, old)
+    cluster.run_publisher_command("purge", "v2/bin/tool")
+    shutil.rmtree(tree / "v2")
+    old.chunk_bytes, old.compresses = 5 << 20, False
+    generator = random.Random(2)
+    # It exceeds the import's memory cache. Each chunk is unique, but stores few random bytes.
+    chunks = [generator.randbytes(64).ljust(old.chunk_bytes, b"x") for _ in range(50)]
+    (tree / "large").write_bytes(b"".join(chunks))
+    old.publish(tree)
+    run_import(cluster, old)
+    paths = [path for path in list_downloads(old)[1] if path.endswith("P")]
+    assert len(paths) == len(set(paths)) >= len(chunks)
+    assert_is_imported(cluster, tree)
+
+
 def test_changed_nesting_types_and_collected_catalogs_give_the_same_tree(cluster, old, tree):
     old.publish(tree)
     run_import(cluster, old)

@@ -310,6 +310,18 @@ def test_usage_has_the_reads_of_a_mount_that_ends_in_an_outage(cluster, outage):
     wait_until(lambda: not list(mount.cache_directory.rglob("unsent-uses/*")), "their removal")
 
 
+def test_mount_whose_last_report_is_accepted_writes_no_uses_to_its_cache(cluster):
+    cluster.start_origin()
+    cluster.publish(RELEASE, "app/v1")
+    cluster.start_proxy("--site=site", "--report-interval=1m")
+    mounts = [cluster.start_mount("--no-prefetch") for _ in range(3)]
+    for mount in mounts:
+        (mount.path / "app/v1/bin/tool").read_text()
+        mount.stop()
+    # A mount also saves its uses if the proxy's answer is late.
+    assert not all(list(mount.cache_directory.rglob("unsent-uses")) for mount in mounts)
+
+
 @pytest.mark.parametrize("larger_file_count", [0, WATCH_COUNT])
 def test_usage_has_reads_that_the_page_cache_answers(cluster, larger_file_count):
     cluster.start_origin()

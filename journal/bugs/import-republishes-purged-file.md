@@ -26,8 +26,8 @@ server had collected the previous catalog. Hashing at the first read needs no se
 
 ## Cost
 
-After a purge, each new file is hashed twice, and a chunked file of over 224 MiB is downloaded twice. Each purged content under a new path repeats one commit, of at
-most `--checkpoint-size`.
+After a purge, each new file is hashed twice, and a large one [passes through `$TMPDIR`](import-downloads-twice-after-purge.md). Each purged content under a new path repeats one
+commit, of at most `--checkpoint-size`: 300 moved files took 21 s instead of 1.2 s.
 
 ## Tests
 

@@ -14,6 +14,6 @@ The first version saved the uses after the wait for the last report. With a paus
 **Open.** A single warm read can still be missed: the kernel answers it without a request, and each watch keeps an inode in memory. Counting every cached file without a watch
 as used would make the date of the last use meaningless for large releases. A mount that no proxy has answered saves nothing, since it does not know whether its site reports.
 
-**Cost.** One small file is written and removed at the end of a mount that has unsent uses. The largest files get 7,000 watches instead of 8,000.
+**Cost.** One small file is written at the end of a mount whose last report [is not accepted within 0.5 s](last-report-waits-for-cache-disk.md). The largest files get 7,000 watches instead of 8,000.
 
 **Tests.** `test_usage_has_the_reads_of_a_mount_that_ends_in_an_outage` and `test_usage_has_reads_that_the_page_cache_answers`.

@@ -59,7 +59,17 @@ int ExecuteCommand(char** command, std::vector<std::string> variables) {
   pointers.push_back(nullptr);
   char** const original = environ;
   environ = pointers.data();
-  execvp(command[0], command);
+  if (std::strchr(command[0], '/') == nullptr) {
+    execvp(command[0], command);
+  } else if (execv(command[0], command); errno == ENOEXEC) {
+    // execvp would run a script that has no #! line with /bin/sh, which need not be bash.
+    std::string shell = "/bin/bash";
+    std::vector<char*> arguments = {shell.data()};
+    for (char** argument = command; *argument != nullptr; ++argument)
+      arguments.push_back(*argument);
+    arguments.push_back(nullptr);
+    execv(shell.c_str(), arguments.data());
+  }
   const int error_number = errno;
   environ = original;
   std::fprintf(stderr, "zenith: cannot execute %s: %s\n", command[0], std::strerror(error_number));

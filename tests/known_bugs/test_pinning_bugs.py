@@ -68,3 +68,17 @@ def test_htcondor_job_gets_no_file_that_its_revision_has_removed(node):  # noqa:
     wait_until(lambda: node.run("condor_q -allusers -autoformat JobStatus") == "4")
     node.run("$AS_USER condor_transfer_data -all")
     assert node.run("cat job.out") != "wrapped old"
+
+
+@pytest.mark.parametrize("main_setting, later_setting", [
+    ("LOCAL_CONFIG_FILE = $(LATER)", "LATER = /bin/true |"),
+    ("", "LOCAL_CONFIG_FILE = /bin/cat /dev/null $(LOCAL_CONFIG_FILE) |"),
+    ("", "if $(START)\nendif"),
+], ids=["macro", "argument", "condition"])
+def test_startd_reads_a_later_configuration_file(node, main_setting, later_setting):  # noqa: F811
+    node.run(f"""
+        touch /etc/condor/condor_config.local
+        echo '{main_setting}' >>/etc/condor/condor_config
+        echo '{later_setting}' >/etc/condor/config.d/99-zz
+        CONDOR_IDS=1.1 condor_config_val -subsystem STARTD START
+    """)

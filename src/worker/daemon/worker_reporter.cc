@@ -7,7 +7,8 @@ namespace zenith {
 namespace {
 
 constexpr std::chrono::seconds kReportTimeout{10};
-constexpr std::chrono::seconds kFinalReportTimeout{2};
+constexpr std::chrono::milliseconds kTimeoutBeforeSave{500};
+constexpr std::chrono::milliseconds kTimeoutAfterSave{1'500};
 
 }  // namespace
 
@@ -59,20 +60,26 @@ void WorkerReporter::SendFinalReport() {
     context_.jobs().RecordUse(key, use.unix_seconds);
   }
   SendReport();
-  // The supervisor may kill the daemon before the wait ends, so the uses are saved first.
+  // A prompt answer avoids a write to the cache disk, which may hang. The uses of a report that has
+  // failed are in the ledger again.
+  const bool is_answered = WaitForAnswers(kTimeoutBeforeSave);
+  if (is_answered && context_.jobs().TakeUses(1).empty()) return;
+  // The supervisor may kill the daemon before the second wait ends, so the uses are saved first.
   const auto [file_system, directory] = context_.client().GetReportDirectory();
   StatusOr<std::string> path = NotFoundError("the mount has no unsent uses");
   if (file_system != nullptr && !unsent.uses().empty())
     path = SaveUnsentUses(*file_system, directory, worker_id_, unsent.uses());
-  lock.lock();
-  const bool is_finished = report_finished_.wait_for(lock, kFinalReportTimeout, [this] {
+  if (!is_answered && WaitForAnswers(kTimeoutAfterSave) && path.ok() &&
+      context_.jobs().TakeUses(1).empty())
+    file_system->RemoveFile(*path).IgnoreError();
+}
+
+bool WorkerReporter::WaitForAnswers(Duration timeout) {
+  MutexLock lock(mutex_);
+  return report_finished_.wait_for(lock, timeout, [this] {
     mutex_.AssumeHeld();
     return active_report_count_ == 0;
   });
-  lock.unlock();
-  // The uses of a report that has failed are in the ledger again.
-  if (is_finished && path.ok() && context_.jobs().TakeUses(1).empty())
-    file_system->RemoveFile(*path).IgnoreError();
 }
 
 void WorkerReporter::SendReport() {

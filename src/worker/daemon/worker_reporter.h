@@ -23,6 +23,8 @@ class WorkerReporter {
 
  private:
   void SendReport();
+  // Returns false if a report is still active after `timeout`.
+  bool WaitForAnswers(Duration timeout);
   void LoadUnsentUses();
   void FinishReport(const WorkerReport& report, bool is_accepted);
 
