@@ -384,16 +384,30 @@ def test_latest_purge_is_reported_after_its_revision_has_expired(cluster, tmp_pa
     assert purge(cluster, "--revision", revision)["purge_revision"] == revision
 
 
+def get_object_path(origin, manifest_field):
+    digest = re.search(rf"(?m)^{manifest_field} (\w+)", origin.fetch("manifest").decode())[1]
+    return f"objects/{digest[:2]}/{digest[2:]}"
+
+
 def test_proxy_does_not_fetch_the_whole_list_again_at_each_purge(cluster):
+    """The proxy also prefetches the key list and root catalogs, and repeats that if it stalls."""
     generator = random.Random(0)
-    with FaultRelay(cluster.start_origin().port) as relay:
+    origin = cluster.start_origin()
+    with FaultRelay(origin.port) as relay:
         proxy = cluster.start_proxy(allowed=[relay.url])
+        key_list = origin.fetch(get_object_path(origin, "key-list"))
+        wait_until(lambda: list_copies(proxy.directory, key_list), "the key list at the proxy")
+        relay.paths.clear()
+        root_paths = {get_object_path(origin, "root")}
         for index in range(8):
             files = {f"file{number}": generator.randbytes(4000) for number in range(200)}
             cluster.publish(files, f"app{index}", "--block-size=4K")
+            root_paths.add(get_object_path(origin, "root"))
             cluster.run_publisher_command("purge", f"app{index}/file0", "--quick",
                                           "--server", proxy.url, "--timeout=2m")
-        paths = [path for path in relay.paths if path.startswith("/objects/")]
+            root_paths.add(get_object_path(origin, "root"))
+        paths = [path for path in relay.paths
+                 if path.startswith("/objects/") and path[1:] not in root_paths]
         assert 0 < len(paths) == len(set(paths))
 
 

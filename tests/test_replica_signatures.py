@@ -9,13 +9,14 @@ import pytest
 
 from harness import Server, find_free_port, run_zenith, wait_until
 from harness.fault_relay import FaultRelay
+from harness.keys import generate_key
 from harness.processes import ZENITH_BINARY
 from harness.replication import (
     assert_converges, assert_publish_is_refused, create_origin, publish, publish_unconfirmed,
     start_group, start_relayed_group,
 )
 from harness.repositories import (
-    destroy_disk, get_status, save_disk, wait_for_problem, wait_for_voters,
+    destroy_disk, get_status, save_disk, wait_for_problem, wait_for_voters, wait_until_ready,
 )
 from history.commands import require_success, try_zenith
 from test_origin_signatures import Response
@@ -277,3 +278,26 @@ def test_starting_replica_serves_no_old_manifest_after_forged_statuses(cluster, 
         for relay in (upstream, *relays):
             relay.rewrite, relay.is_cut = lambda _, code, body: (code, body), False
         stale.wait_for_revision(revision)
+
+
+def replace_key_while_a_replica_is_down(cluster):
+    """Returns the stopped replica, which keeps the former key, and a revision that it lacks."""
+    absent, *siblings = start_group(cluster)
+    absent.stop()
+    private_key, public_key = generate_key(cluster, "next-replica")
+    origin = cluster.origin
+    origin.arguments += ["--replica-key", str(public_key),
+                         "--replica-key", str(cluster.keys / "replica.pub")]
+    wait_until_ready(origin.restart())
+    for sibling in siblings:
+        sibling.arguments += ["--replica-key", str(private_key)]
+        wait_for_voters([sibling.restart()])
+    del origin.arguments[-2:]
+    wait_until_ready(origin.restart())
+    return absent, publish(cluster, "later")
+
+
+def test_replica_that_has_missed_a_replacement_of_the_key_serves_but_does_not_vote(cluster):
+    replica, revision = replace_key_while_a_replica_is_down(cluster)
+    replica.start().wait_for_revision(revision)
+    assert not get_status(replica)["voter"]

@@ -17,6 +17,7 @@ The directory was the only record of the issued numbers.
 The origin also keeps its highest revision in `/dev/shm`, by repository and path, as a replica does with its epoch. A start that finds a lower head logs that, and skips the numbers.
 
 Open: a reboot erases that record, and another machine or path has none. Such a state equals that after a power loss at the time of the snapshot, when the origin must continue.
+A new container has no such record either, and a start with a first `--replica` does not read it.
 
 ## Tests
 

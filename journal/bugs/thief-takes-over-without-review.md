@@ -32,3 +32,6 @@ tests/test_stolen_key_takeover.py, and `ReportsEachFollowedOriginUntilAnotherKey
 
 After a genuine takeover, the first change of the signing key needs a review at a server that returns without `--standby` on an empty directory, and at one whose `--upstream` options
 omit the other server's `--url`. The first version also demanded one from a standby without `--upstream`, which an ordinary pair of standbys would have met.
+
+Such a server distrusts the other's manifest lifetime too, so without `--lifetime` it restores its own earlier one. Expected to fail: `test_takeover_with_a_review_keeps_a_genuine_lifetime` in
+tests/known_bugs/test_trust_bugs.py.

@@ -187,6 +187,7 @@ Status OriginServer::StartReplication(const OriginOptions& options) {
     signing_keys_.LoadFiles().IgnoreError();
     return signing_keys_.GetKeys();
   };
+  replication_options.get_loaded_signing_keys = [this] { return signing_keys_.GetKeys(); };
   replication_options.trusted_root = options.trusted_root;
   replication_options.force_recovery = options.force_recovery;
   replication_options.allow_replica_removal = options.allow_replica_removal;

@@ -250,11 +250,14 @@ class ReplicationImpl final : public Replication {
                                    head.key_list.number);
   }
 
+  // Runs on the HTTP server's threads, so it must not wait for a key file.
   std::optional<PrivateKey> FindStatusKey() const {
     const auto head = repository_.GetHead();
     if (head == nullptr) return std::nullopt;
-    StatusOr<PrivateKey> key = FindSigningKey(*head);
-    return key.ok() ? std::optional(*std::move(key)) : std::nullopt;
+    for (const PrivateKey& key : options_.get_loaded_signing_keys()) {
+      if (head->key_list.HasSigningKey(key.public_key())) return key;
+    }
+    return std::nullopt;
   }
 
   StatusOr<std::string> SignOffer(EpochOffer offer) const {
@@ -321,6 +324,7 @@ class ReplicationImpl final : public Replication {
       [this] { return machine_.Read([](const OriginState& state) { return state.is_serving; }); },
       [this](NodeStatus& status) {
         machine_.Read([&](const OriginState& state) { AddStatus(state, status); });
+        status.replica_keys = options_.replica_keys;
         const MutexLock lock(warning_mutex_);
         if (status.warning.empty()) status.warning = own_warning_;
       },

@@ -30,6 +30,8 @@ struct ReplicationOptions {
 
   // Every signing key that the operator gave. The one that the current key list names is used.
   std::function<std::vector<PrivateKey>()> get_signing_keys;
+  // Those of them that were read so far. Unlike `get_signing_keys`, this opens no file.
+  std::function<std::vector<PrivateKey>()> get_loaded_signing_keys;
 
   // --trust. Without it, an empty directory accepts only a manifest signed by one of the keys
   // above.

@@ -359,6 +359,8 @@ class ReplicaServerImpl final : public ReplicaServer {
     if (const auto head = repository_->GetHead()) {
       std::ranges::copy(head->key_list.signing_keys, back_inserter(keys));
     }
+    const MutexLock lock(reported_keys_mutex_);
+    std::ranges::copy(reported_keys_, back_inserter(keys));
     return keys;
   }
 
@@ -366,9 +368,14 @@ class ReplicaServerImpl final : public ReplicaServer {
     const StatusRequest request{.timeout = action.timeout, .status_keys = ListStatusKeys()};
     ZENITH_ASSIGN_OR_RETURN(NodeStatus status, synchronizer_.FetchOwnNodeStatus(
                                                    *http_, action.url, request, stop_token_));
+    if (status.is_signed && status.role == kOriginRole) {
+      const MutexLock lock(reported_keys_mutex_);
+      reported_keys_ = status.replica_keys;
+    }
     if (request.status_keys.empty() || status.is_signed) return status;
     return UnauthenticatedError(
-        "the status is signed with neither a replica key of the origin nor a signing key");
+        "the status is signed with neither a replica key of the origin nor a signing key; if the "
+        "replica key was replaced, install the new one");
   }
 
   void UpdateGauges() const {
@@ -393,6 +400,10 @@ class ReplicaServerImpl final : public ReplicaServer {
 
   std::string epoch_origin_url_;  // As of the last UpdateUpstreams, whose calls do not overlap.
   Mutex progress_mutex_;          // Keeps the reports of several upstreams in order.
+  mutable Mutex reported_keys_mutex_;
+  // The replica keys in an origin's latest signed status. A replica with a former key gets no
+  // offer.
+  std::vector<PublicKey> reported_keys_ ABSL_GUARDED_BY(reported_keys_mutex_);
   Mutex offer_mutex_;
   uint64_t next_offer_id_ ABSL_GUARDED_BY(offer_mutex_) = 0;
   // The responder and nonce of each offer that the machine has not answered.

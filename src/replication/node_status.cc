@@ -30,6 +30,7 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   value.at("problem").get_to(status.error);
   status.name = value.value("name", "");
   status.replica_names = value.value("replica_names", status.replica_names);
+  ZENITH_ASSIGN_OR_RETURN(status.replica_keys, DecodeReplicaKeys(value));
   status.origin_url = value.value("origin_url", "");
   status.followed_origins = value.value("followed_origins", FollowedOrigins());
   if (value.contains("origin_silence_ms")) {
@@ -99,6 +100,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   if (!status.warning.empty()) value["warning"] = status.warning;
   if (!status.name.empty()) value["name"] = status.name;
   if (!status.replica_names.empty()) value["replica_names"] = status.replica_names;
+  AddReplicaKeys(status.replica_keys, value);
   if (!status.origin_url.empty()) value["origin_url"] = status.origin_url;
   if (!status.followed_origins.empty()) value["followed_origins"] = status.followed_origins;
   if (status.origin_silence) value["origin_silence_ms"] = status.origin_silence->count();

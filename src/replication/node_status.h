@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/signing.h"
 #include "base/status.h"
 #include "format/manifest.h"
 #include "replication/epoch.h"
@@ -49,6 +50,8 @@ struct NodeStatus {
   std::vector<std::string> replica_urls;  // The replicas that confirm publishes.
   std::string name;                       // Of a replica: its --url, or its host name and port.
   ReplicaNames replica_names;
+  // Of an origin after 0.5.0: its --replica-key options.
+  std::vector<PublicKey> replica_keys;
   std::string origin_url;            // Of a replica. See NodeRecord.
   FollowedOrigins followed_origins;  // Likewise.
   // Of a replica after 0.4.0. See GetOriginSilence.

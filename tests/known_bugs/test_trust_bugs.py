@@ -19,8 +19,10 @@ from history.commands import require_success, try_zenith
 from history.test_forged_recovery import restart_with_forged_revision
 from test_origin_signatures import Response
 from test_purge_at_proxies import fetch_through
-from test_replica_signatures import encode_with_checksum
-from test_standby import shorten_timeout, start_standby  # noqa: F401
+from test_replica_signatures import encode_with_checksum, replace_key_while_a_replica_is_down
+from test_standby import (  # noqa: F401
+    publish_to_origins, shorten_timeout, start_standby, wait_for_standby,
+)
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
@@ -200,3 +202,36 @@ def test_new_replica_confirms_after_a_restart_before_its_first_admission(cluster
         replica.restart()
         relay.intercept = lambda _, forward: forward()
         assert try_publish(cluster) is not None
+
+
+def test_replica_that_has_missed_a_replacement_of_the_key_serves_without_the_origin(cluster):
+    replica, revision = replace_key_while_a_replica_is_down(cluster)
+    cluster.origin.stop()
+    replica.start()
+    assert poll_until(lambda: replica.get_revision() == revision)
+
+
+def test_takeover_with_a_review_keeps_a_genuine_lifetime(cluster, start_standby):  # noqa: F811
+    """The --upstream of the first server is another spelling of the second one's --url."""
+    start_group(cluster)
+    origin, standby = cluster.origin, start_standby()
+    origin.arguments += ["--standby", "--upstream", f"http://localhost:{standby.port}"]
+    origin.kill()
+    standby.arguments.append("--lifetime=17s")
+    shorten_timeout(standby)
+    revision, _ = publish_to_origins(cluster, [standby], "first", {"file": "first"})
+    wait_for_standby(origin.start(), revision)
+    standby.kill()
+    shorten_timeout(origin)
+    publish_to_origins(cluster, [origin], "second", {"file": "second"})
+    assert b"\nlifetime 17\n" in origin.fetch("manifest")
+
+
+def test_restored_origin_with_its_first_replica_reuses_no_revision_number(cluster):
+    origin = cluster.origin = create_origin(cluster, [])
+    restore_disk = save_disk(origin)
+    origin.start()
+    used_revision = publish(cluster, "first")
+    restore_disk()
+    start_group(cluster, 1)
+    assert publish(cluster, "second") > used_revision
