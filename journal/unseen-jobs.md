@@ -36,7 +36,7 @@ With 110 entries of two round trips, 400 MB at 500 MB/s and 28,900 lookups of 21
 
 | Change | Why | Its gain |
 |---|---|---|
-| The order of a trace has a waste ratio of 0.95 instead of 0.85 | ROOT uses about 60% of what it fetches. At 0.85 its budget then hardly grows. | ROOT's pages that were loaded after a miss: 201 to 147 MB seen, and 204 to 172 unseen. The unseen job, simulated: 1,434 to 1,337 MB on entry. |
+| The order of a trace has a waste ratio of 0.95 instead of 0.85 | ROOT uses about 60% of what it fetches. At 0.85 its budget then hardly grows. | ROOT's pages that were loaded after a miss: 167 to 146 MB, as the mean of 12 runs each. Its time did not improve. The unseen job, simulated: 1,434 to 1,337 MB on entry. |
 | A dense job hints its directory without waiting for a miss on the WAN | The site has the traced packs and lacks the others, so it seemed warm. This also removed a stream. | The waits for the WAN end after 2.0 s instead of 3.0, in one run each. Their sum did not change. |
 | [Libraries that a subtree load has skipped are read ahead](bugs/skipped-libraries-lack-read-ahead.md) | | Two libraries had taken 1.2 s at 10 ms |
 
@@ -81,6 +81,15 @@ that a connection keeps the rate that it measured beside 20 others. That was not
 **So the proof costs 0.08 s, and a cheaper one has little to gain.** Since the probes, the bound costs a seventh of the time and not half, most of it as lookahead. The largest single wait, 0.12 s in
 every run, is one small file, whose time is that of the WAN. Proving every block from the start loaded a seventh less after misses, for 200 to 400 more checkpoints and no measurable time. A reserve of
 48 MiB instead of 144 changed nothing that was larger than the noise.
+
+Seconds under load, as sums of the programs' medians of two or three alternating runs. "After" is 5291a26c, which includes the executor's new stages. The LAN bytes differ by under 2%.
+No difference is larger than that between equal runs. 0.4.0 was not timed.
+
+| Before, after | Seen | Unseen |
+|---|---|---|
+| ROOT, two programs | 5.0, 5.2 | 4.2, 4.4 |
+| SciPy, two programs | 2.4, 2.4 | 4.5, 4.9 |
+| PyTorch, one program | 3.0, 3.1 | 4.7, 4.1 |
 
 ## What remains
 
