@@ -47,6 +47,15 @@ Before all of them the job sent 1,300 to 2,900 `READ`s.
 
 No gain that the noise would show: four store threads, store threads at nice 10, `SCHED_BATCH` with a time slice of 30 ms, and a queue of 256 MiB of chunks instead of 64.
 
+**On an idle machine the start is hardly faster.** Three alternating runs on an EPYC, where local disk takes 1.7 to 1.8 s. The later commit also has four other changes of the worker.
+
+| Seconds; the mount's CPU seconds | 830fc951 | 1ac31dd8 |
+|---|---|---|
+| LAN of 2 ms | 3.8, 4.1, 3.8; 21.1, 18.8, 18.5 | 3.8, 3.7, 3.7; 19.2, 18.2, 18.9 |
+| LAN of 20 ms | 4.2, 4.3, 4.3; 18.0, 18.9, 18.4 | 4.2, 4.1, 4.4; 18.5, 18.4, 20.0 |
+
+On the loaded machine, ROOT took 3.6 s before and after, and three workers with peers on ten cores 12.0 s. Whether the larger window helps a storm was not measured here.
+
 ## Six jobs under 256 MiB
 
 Six jobs of 20,000 files each, as in [memory-budget.md](memory-budget.md). Three alternating runs:
@@ -67,7 +76,7 @@ decode a fifth more. Larger shares for catalogs or fetched blocks, a lookahead o
 
 | Target | Result | What stands in the way |
 |---|---|---|
-| 12 CPU s | 21 to 23, about 1 less than before | The roofline above |
+| 12 CPU s | 18 to 19 on the idle machine, as before | The roofline above |
 | 300 MB | 310 to 370 as the sum of peak RSS, as before | That sum counts the buffer pool of 35 to 60 MB twice. The heap has 160 MB, of which catalogs take 37 and traces 40. Encoding the job's report later takes 85 MB more for a moment. With a slow fetch stage, the pool reached 90 MB. |
 | Twice the time under 256 MiB | 2.0, 2.7 and 2.8 times, against 2.3 to 2.9 | Reclaim evicts in the order of storing, not read pages first. Not tried: dropping a file's pages once its watch has reported the read, which would hurt jobs that read it again. |
-| 1.8 times local disk | Not measurable at this load | The job runs for 2.9 s, waits 0.8 s for a core and 0.7 s for pages |
+| 1.8 times local disk | 2.1 to 2.2 on the idle machine, against 2.2 to 2.3 | The mount and the job need over 20 CPU s, which 8 cores cannot supply in much under 3 s. On the loaded machine the job runs for 2.9 s, and waits 0.8 s for a core and 0.7 s for pages. |
