@@ -5,10 +5,12 @@ import hashlib
 import os
 import random
 import subprocess
+import time
 
 import pytest
 
 from harness import find_free_port, wait_until
+from harness.fault_relay import FaultRelay
 from harness.third_party import run_squid
 from harness.traces import (
     list_pushes,
@@ -18,6 +20,7 @@ from harness.traces import (
     wait_for_push,
     wait_for_release,
 )
+from test_site_reports import run_sites, start_site, wait_for_site
 
 PUSHED_BYTES = "zenith_proxy_pushed_bytes_total"
 REPLAYS = "zenith_client_profile_replays_total"
@@ -43,9 +46,9 @@ def site(running_cluster):
 
 
 @contextlib.contextmanager
-def stall_inheritance(origin):
-    """Inheritance from /app/v1 opens this file, which blocks like a disk that does not answer."""
-    path = origin.directory / "state/traces/predicted-files" / hashlib.sha256(b"app/v1").hexdigest()
+def stall_inheritance(origin, release=b"app/v1"):
+    """Inheritance from `release` opens this file, which blocks like a disk that does not answer."""
+    path = origin.directory / "state/traces/predicted-files" / hashlib.sha256(release).hexdigest()
     path.parent.mkdir(exist_ok=True)
     os.mkfifo(path)
     try:
@@ -177,3 +180,53 @@ def test_a_running_job_gets_traces_that_arrive_late(site, has_squid, tmp_path):
         stack.enter_context(start_job(mount, "tool/v1"))(["bin/a", "bin/b"])
         post_report(site.origin, list_reads("tool/v1", contents))
         wait_until(lambda: 'learned traces of "/tool/v1"' in mount.read_log(), "the traces")
+
+
+def test_a_job_of_the_predecessor_starts_no_push_for_another_architecture(running_cluster):
+    cluster, proxy = running_cluster, running_cluster.proxies[0]
+    cluster.publish(make_release(1), "/app/x86_64/v1")
+    post_report(cluster.replicas[0], list_reads("app/x86_64/v1", make_release(1)), proxy)
+    wait_for_push(cluster, proxy, "/app/x86_64/v1")
+    with stall_inheritance(cluster.origin, b"app/x86_64/v1"):
+        cluster.publish(make_release(2), "/app/aarch64/v1")
+        wait_for_release(cluster, f"/app/aarch64/v1/{PUSH_ENTRY}", server=cluster.replicas[0])
+        check_replay(cluster.start_mount("--no-trace-reports"), "app/x86_64/v1")
+        assert set(list_pushes(proxy)) == {"/app/x86_64/v1"}
+
+
+@pytest.mark.parametrize("old_binary", ["0.5.0"], indirect=True)
+def test_wait_accepts_no_push_of_the_predecessor_by_a_released_proxy(site, old_binary):
+    def get_reported_state():
+        pushes = wait_for_site(site, "old")["pushes"]
+        return {push["release"]: push["state"] for push in pushes}.get("/app/v2")
+
+    proxy = start_site(site, "old")
+    proxy.binary = old_binary
+    proxy.restart()
+    post_report(site.replicas[0], list_reads("app/v1", make_release(1)), proxy)
+    wait_for_push(site, proxy, "/app/v1")
+    with stall_inheritance(site.origin):
+        publish_successor(site, "app/v2")
+        wait_for_push(site, proxy, f"/app/v2/{PUSH_ENTRY}")
+        check_replay(site.start_mount("--no-trace-reports", proxies=[proxy]), "app/v1")
+        wait_for_push(site, proxy, "/app/v2")  # It has the objects of /app/v1.
+        wait_until(get_reported_state, "a report of the push")
+        run_sites(site, "--wait", "--pushed=/app/v2", "--site=old", "--timeout=2s",
+                  expected_exit_code=1)
+        assert get_reported_state() == "fetching"
+    run_sites(site, "--wait", "--pushed=/app/v2", "--site=old")
+
+
+def test_jobs_without_traces_share_their_requests_for_a_page(site):
+    job_count, requests_per_second = 40, 4
+    site.publish({f"{index}/{name}": name for index in range(job_count) for name in "ab"}, "/data")
+    with FaultRelay(site.origin.port) as relay:
+        mount = site.start_mount("--no-trace-reports", sources=[relay.url], proxies=[])
+        start_time = time.monotonic()
+        for index in range(job_count):
+            subprocess.run(["cat", "a", "b"], cwd=mount.path / f"data/{index}", check=True,
+                           stdout=subprocess.DEVNULL, start_new_session=True)
+        wait_until(lambda: sum("&revision=" in path for path in relay.paths) >= 4, "the requests")
+        request_count = sum("&revision=" in path for path in relay.paths)
+        # One more request can start at once, and one can be repeated after a timeout.
+        assert request_count <= 2 + requests_per_second * (time.monotonic() - start_time)

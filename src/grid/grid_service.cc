@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "grid/site_relay.h"
+#include "trace/release_map.h"
 #include "trace/service/state_file.h"
 
 namespace zenith {
@@ -89,9 +90,16 @@ HttpResponse GridService::AcceptReport(const std::string& body) {
     return MakeTextResponse(400, GetMessage(report.status()));
   }
   // A proxy learns of a revision before it learns of the bundles that are new in it.
-  for (PushReport& push : report->status.pushes) {
-    if (push.bundle && push.bundle != find_bundle_(push.release, report->status.revision))
-      push = {push.release, PushState::kFetching};
+  std::vector<PushReport>& pushes = report->status.pushes;
+  for (PushReport& push : pushes) {
+    const std::optional<Hash> bundle = find_bundle_(push.release, report->status.revision);
+    // A proxy of 0.5.0 names no bundle. While it has provisional entries, it pushes the
+    // predecessor's objects under the new release's path.
+    const bool is_current =
+        push.bundle ? push.bundle == bundle
+                    : bundle && std::ranges::count(pushes, MakePushEntryPath(push.release),
+                                                   &PushReport::release) == 0;
+    if (!is_current) push = {push.release, PushState::kFetching};
   }
   const MutexLock lock(mutex_);
   const StatusOr<uint64_t> record_id = table_.AddReport(*std::move(report), now);

@@ -81,6 +81,23 @@ bool IsLaterVersion(const std::string& left, const std::string& right) {
   return strverscmp(left.c_str(), right.c_str()) > 0;
 }
 
+std::string_view FindArchitecture(std::string_view path) {
+  constexpr std::pair<std::string_view, std::string_view> kNames[] = {
+      {"x86_64", "x86_64"},   {"x86-64", "x86_64"},   {"amd64", "x86_64"},
+      {"aarch64", "aarch64"}, {"arm64", "aarch64"},   {"ppc64le", "ppc64le"},
+      {"ppc64el", "ppc64le"}, {"riscv64", "riscv64"}, {"s390x", "s390x"}};
+  for (const auto& [name, architecture] : kNames) {
+    if (path.find(name) != std::string_view::npos) return architecture;
+  }
+  return "";
+}
+
+bool MayShareArchitecture(std::string_view left_path, std::string_view right_path) {
+  const std::string_view left = FindArchitecture(left_path);
+  const std::string_view right = FindArchitecture(right_path);
+  return left.empty() || right.empty() || left == right;
+}
+
 StatusOr<const NameMatcher::NamesByMask*> NameMatcher::ListVersionedNames(const TreeReader& reader,
                                                                           const Entry& directory) {
   if (!directories_.Contains(directory.listing)) {

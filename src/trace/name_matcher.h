@@ -17,6 +17,12 @@ std::string MaskVersions(std::string_view path, std::vector<std::string_view>* v
 // Compares numbers by their value, so "v10" is later than "v9".
 bool IsLaterVersion(const std::string& left, const std::string& right);
 
+// Returns the processor architecture that `path` names, or an empty string.
+std::string_view FindArchitecture(std::string_view path);
+
+// Returns false if the paths name different processor architectures.
+bool MayShareArchitecture(std::string_view left_path, std::string_view right_path);
+
 // Caches the names of up to 128 directories. Not thread-safe.
 class NameMatcher {
  public:

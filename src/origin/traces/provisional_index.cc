@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "origin/tuning.h"
 #include "trace/bundle_builder.h"
+#include "trace/name_matcher.h"
 #include "trace/path_lookup.h"
 
 namespace zenith {
@@ -85,8 +86,10 @@ Status ProvisionalIndex::AddEntries(const ObjectRef& old_catalog, const Manifest
   uint64_t inherited_bytes = 0;
   TraceIndex entries;
   for (const auto& [release, predecessor] : successions) {
-    entries.push_back({release, releases.at(predecessor).bundle});
-    inherited_bytes += entries.back().bundle.size;
+    const ObjectRef& bundle = releases.at(predecessor).bundle;
+    inherited_bytes += bundle.size;
+    // A request for a shared bundle does not tell a proxy which of the releases its site runs.
+    if (MayShareArchitecture(release, predecessor)) entries.push_back({release, bundle});
   }
   if (inherited_bytes < kMinProvisionalBundleBytes) return OkStatus();
   // Replicas serve these before they have the new revision.

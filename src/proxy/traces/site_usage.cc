@@ -10,30 +10,15 @@ namespace {
 
 constexpr std::string_view kMagic = "ZTU1";
 
-// Returns the processor architecture that `path` names, or an empty string.
-std::string_view FindArchitecture(std::string_view path) {
-  constexpr std::pair<std::string_view, std::string_view> kNames[] = {
-      {"x86_64", "x86_64"},   {"x86-64", "x86_64"},   {"amd64", "x86_64"},
-      {"aarch64", "aarch64"}, {"arm64", "aarch64"},   {"ppc64le", "ppc64le"},
-      {"ppc64el", "ppc64le"}, {"riscv64", "riscv64"}, {"s390x", "s390x"}};
-  for (const auto& [name, architecture] : kNames) {
-    if (path.find(name) != std::string_view::npos) return architecture;
-  }
-  return "";
-}
-
 // Returns the nearest of the predecessors of `entry` that is in `used`. A build for another
 // architecture inherits traces too, but a site that runs the one need not run the other.
 template <typename Map>
 typename Map::const_iterator FindUsedAncestor(const Map& used, const ReleaseMap& releases,
                                               const TraceIndexEntry* entry) {
-  const std::string_view architecture = FindArchitecture(entry->release);
+  const std::string& release = entry->release;
   for (int count = 0; count < proxy_tuning::kMaxGenerationCount && entry->predecessor; ++count) {
-    const std::string_view old_architecture = FindArchitecture(*entry->predecessor);
     const auto found = used.find(*entry->predecessor);
-    if (found != used.end() &&
-        (architecture.empty() || old_architecture.empty() || architecture == old_architecture))
-      return found;
+    if (found != used.end() && MayShareArchitecture(release, *entry->predecessor)) return found;
     const auto next = releases.find(*entry->predecessor);
     if (next == releases.end()) break;
     entry = &next->second;

@@ -13,6 +13,8 @@ constexpr uint64_t kMaxPageLifetimeSeconds = 60;
 // The first request ends early, since a mount sends it before it knows which replicas work.
 constexpr std::chrono::seconds kFirstStallTimeout{2};
 constexpr std::chrono::seconds kMaxStallTimeout{8};
+// For one page and revision, however many jobs ask.
+constexpr std::chrono::milliseconds kMinRefreshInterval{250};
 constexpr uint64_t kEntryOverheadBytes = 192;
 
 uint64_t EstimateMemoryBytes(const IndexPage& page) {
@@ -48,8 +50,20 @@ void TraceIndexCache::RefreshPage(std::string_view directory, uint64_t revision,
     return on_done();
   const std::string scope = SelectScope(directory);
   // Servers ignore the parameter, which only changes the cache key.
-  StartFetch(scope, fmt::format("{}&revision={}", MakePageUrlPath(scope), revision),
-             std::move(on_done));
+  const std::string url = fmt::format("{}&revision={}", MakePageUrlPath(scope), revision);
+  if (!TryAdmitRefresh(scope, url)) return on_done();
+  StartFetch(scope, url, std::move(on_done));
+}
+
+bool TraceIndexCache::TryAdmitRefresh(const std::string& scope, const std::string& url) {
+  const MutexLock lock(mutex_);
+  if (callbacks_.contains(scope)) return true;  // The refresh shares that request.
+  const size_t key = absl::HashOf(url);
+  const MonotonicTime now = GetMonotonicTime();
+  const MonotonicTime* last_time = refresh_times_.Find(key);
+  if (last_time != nullptr && now < *last_time + kMinRefreshInterval) return false;
+  refresh_times_.InsertOrAssign(key, now);
+  return true;
 }
 
 void TraceIndexCache::StartFetch(const std::string& scope, const std::string& url,

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/lru_cache.h"
+#include "base/recent_map.h"
 #include "trace/service/index_page.h"
 #include "worker/content/memory_budget.h"
 #include "worker/prefetch/prefetch_context.h"
@@ -28,8 +29,9 @@ class TraceIndexCache {
   void FetchPage(const std::string& scope, std::function<void()> on_done) {
     StartFetch(scope, MakePageUrlPath(scope), std::move(on_done));
   }
-  // Like FetchPage for the page of `directory`, unless that is a whole index with a long lifetime.
-  // No HTTP cache answers with a page from before it has seen `revision`.
+  // Like FetchPage for the page of `directory`, unless that is a whole index with a long lifetime,
+  // or was just refreshed for `revision`. No HTTP cache answers with a page from before it has seen
+  // `revision`.
   void RefreshPage(std::string_view directory, uint64_t revision, std::function<void()> on_done);
 
   // Runs `task` after `delay`, on a thread that must not block.
@@ -43,6 +45,7 @@ class TraceIndexCache {
     MonotonicTime expiry_time;
   };
 
+  bool TryAdmitRefresh(const std::string& scope, const std::string& url);
   void StartFetch(const std::string& scope, const std::string& url, std::function<void()> on_done);
   // Repeats a request that times out, on the best route at that time and with twice the timeout.
   void SendRequest(const std::string& scope, const std::string& url,
@@ -57,6 +60,7 @@ class TraceIndexCache {
   // By scope. The limits on jobs and on their pending requests bound it.
   absl::flat_hash_map<std::string, std::vector<std::function<void()>>> callbacks_
       ABSL_GUARDED_BY(mutex_);
+  RecentMap<size_t, MonotonicTime> refresh_times_ ABSL_GUARDED_BY(mutex_){256};  // By URL's hash.
 };
 
 }  // namespace zenith
