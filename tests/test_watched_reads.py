@@ -215,6 +215,18 @@ def test_a_job_that_stops_reading_densely_wastes_a_bounded_amount(cluster):
         2 * measure_needed_bytes(cluster, pages) + INITIAL_WASTE_BYTES)
 
 
+def test_a_dense_job_without_a_proxy_fetches_no_hinted_pack_of_one_block(cluster):
+    packages = generate_packages(40, 64 * KIB)
+    contents = merge_packages(packages)
+    cluster.start_origin()
+    cluster.publish(contents, "/app/v2", "--block-size", "64KiB", "--pack-size", "64KiB")
+    mount = cluster.start_mount("--no-trace-reports")
+    for package in packages[-4:]:
+        read_package(mount, contents, list(package))
+    used_bytes = 4 * PACKAGE_FILE_COUNT * 64 * KIB
+    assert wait_for_final_value(mount, LAN_BYTES) <= 2 * used_bytes + INITIAL_WASTE_BYTES
+
+
 def test_a_sparse_job_gets_no_whole_packages(cluster):
     packages = generate_packages(20, 2 * KIB)
     contents = publish_without_history(cluster, packages)

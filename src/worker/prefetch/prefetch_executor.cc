@@ -101,14 +101,15 @@ void PrefetchExecutor::SubmitGuess(const PrefetchStreamPtr& stream,
 }
 
 void PrefetchExecutor::RequestPacks(std::span<const BlockRef> blocks,
-                                    const PrefetchStreamPtr& guess_stream, bool hints_ranges) {
+                                    const PrefetchStreamPtr& guess_stream, bool hints_ranges,
+                                    bool are_catalogs) {
   PartListBuilder hint_builder;
   PrefetchBatch fetches;
   for (const BlockRef& block : blocks) {
     const BlockRef pack = MakeWholeObjectBlock(block.pack);
     if (blocks_.Locate(block) != BlockStore::Location::kAbsent) continue;
     const bool is_hinted = HasZenithProxy(block.pack);
-    if (!is_hinted && guess_stream == nullptr && block != pack) continue;
+    if (!is_hinted && guess_stream == nullptr && !are_catalogs) continue;
     if (guess_stream != nullptr) {
       if (site_.WasRead(pack.hash) || catalogs_.MayBePurged(pack.hash)) continue;
       if (GetFetchCostBytes(pack) > guess_stream->GetAvailableBytes()) break;
@@ -336,7 +337,8 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   if (!is_watched) slice.watch_items.clear();
   const Status status = slice.status;
   if (stream->target == PrefetchTarget::kSite) {
-    RequestPacks(slice.blocks, nullptr, stream->hints_ranges);
+    RequestPacks(slice.blocks, nullptr, stream->hints_ranges,
+                 /*are_catalogs=*/batch->plan.steps.empty());
   } else if (!slice.is_empty()) {
     if (!batch->is_guess) ChargeSlice(stream, slice, target != nullptr, batch->plan.is_unordered);
     StartSlice(batch, std::move(slice), target, stream->is_urgent);

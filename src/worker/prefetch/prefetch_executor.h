@@ -135,9 +135,9 @@ class PrefetchExecutor {
   uint64_t GetMaxLookaheadBytes(size_t stream_count) const;
   // Moves the absent `blocks` across the WAN, in order; unless `hints_ranges`, their whole packs,
   // once each. A pack that was hinted in ranges is continued in ranges. A Zenith proxy gets hints.
-  // From any other source a pack is fetched if `guess_stream` pays for it, and a catalog always.
+  // From any other source a pack is fetched if `guess_stream` pays for it, or if `are_catalogs`.
   void RequestPacks(std::span<const BlockRef> blocks, const PrefetchStreamPtr& guess_stream,
-                    bool hints_ranges = false);
+                    bool hints_ranges = false, bool are_catalogs = false);
   // Runs `event`, and then StartSlices, on the executor's thread.
   void PostEvent(std::function<void()> event);
 
