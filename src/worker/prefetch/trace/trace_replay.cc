@@ -76,6 +76,7 @@ bool TraceReplay::ObserveUnit(uint32_t unit, std::vector<uint32_t>& inferred_uni
   states_[unit].is_observed = true;
   if (state.is_observed || model_.units()[unit].kind != StepKind::kRead) return false;
   RecordFileUse(model_.units()[unit].path_index, inferred_units);
+  ExtendSlowStart(unit);
   if (state.chunk_number != 0) {
     InferChunks(unit, inferred_units);
     return false;
@@ -100,6 +101,22 @@ void TraceReplay::ObserveHiddenRead(uint32_t unit, std::vector<uint32_t>& inferr
     ObserveFile(path_index);
     InferChunks(unit, inferred_units);
   }
+  if (states_[unit].chunk_number != 0) ExtendSlowStart(unit);
+}
+
+void TraceReplay::ExtendSlowStart(uint32_t read_unit) {
+  if ((model_.units()[read_unit].traces & slow_start_.earlier_traces) != 0) return;
+  if (const UnitState state = states_[read_unit]; state.chunk_number == 0) {
+    // The job has overtaken the stopped replay, so no read of its chunks will follow.
+    if (!slow_start_.IsExhausted() || !ranking_.IsInOrder(ranking_.leader())) return;
+  } else {
+    const size_t index = state.chunk_number - 1;
+    if (state.chunk_kind != static_cast<uint32_t>(Kind::kOrdered) ||
+        index < slow_start_.first_chunk_index ||
+        std::exchange(chunks_[state.chunk_kind][index].has_extended_slow_start, true))
+      return;
+  }
+  slow_start_.max_new_bytes += std::max(slow_start_.new_bytes, kSlowStartBytes);
 }
 
 size_t TraceReplay::GetFileClass(uint32_t path_index) const {
@@ -125,11 +142,6 @@ void TraceReplay::InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferre
   std::vector<Chunk>& chunks = chunks_[state.chunk_kind];
   const size_t index = state.chunk_number - 1;
   if (std::exchange(chunks[index].is_read, true)) return;
-  if (state.chunk_kind == static_cast<uint32_t>(Kind::kOrdered) &&
-      index >= slow_start_.first_chunk_index &&
-      (model_.units()[read_unit].traces & slow_start_.earlier_traces) == 0) {
-    slow_start_.max_new_bytes += std::max(slow_start_.new_bytes, kSlowStartBytes);
-  }
   // Infer a unit only if `best_reader` or half of `selected_traces` hold it. A chunk also holds
   // units of other programs, and `best_reader` alone may lack some of this job's.
   const int best_reader = ranking_.FindBestReader(model_.units()[read_unit].path_index);
@@ -358,7 +370,7 @@ void TraceReplay::FillOrderedChunk() {
     }
     return;
   }
-  if (!is_unordered && slow_start_.new_bytes >= slow_start_.max_new_bytes) return;
+  if (!is_unordered && slow_start_.IsExhausted()) return;
   if (IsLeaderSampled() && ordered_bytes_ > progress_bytes_ + kMaxSampledLookaheadBytes) return;
   const uint64_t earlier_bytes =
       slow_start_.is_last_chunk_new && !is_unordered ? slow_start_.new_bytes : ordered_bytes_;

@@ -78,6 +78,7 @@ class TraceReplay {
     uint64_t cost_bytes = 0;
     bool has_content = false;
     bool is_read = false;
+    bool has_extended_slow_start = false;
   };
   // The units from `index` to `end_index`, in the order of `trace` or, if that is -1, of the model.
   struct Cursor {
@@ -97,6 +98,9 @@ class TraceReplay {
   void FillOrderedChunk();
   // Returns the packages of the eligible traces, the most profitable one to prefetch last.
   std::vector<Cursor> RankPackages() const;
+  // Raises the limit of `slow_start_` if its earlier traces lack `read_unit`: once per chunk of
+  // kOrdered, and for a miss in the leader's order while that limit is reached.
+  void ExtendSlowStart(uint32_t read_unit);
   void InferChunks(uint32_t read_unit, std::vector<uint32_t>& inferred_units);
   void InferUnit(uint32_t unit, std::vector<uint32_t>& inferred_units);
   void RecordFileUse(uint32_t path_index, std::vector<uint32_t>& inferred_units);
@@ -135,6 +139,8 @@ class TraceReplay {
   // Limits the content that only a new leader predicts, because a single file can change the
   // leader.
   struct SlowStart {
+    bool IsExhausted() const { return new_bytes >= max_new_bytes; }
+
     TraceMask earlier_traces = UINT32_MAX;
     size_t first_chunk_index = 0;
     uint64_t new_bytes = 0;         // Content that was taken and that `earlier_traces` lack.

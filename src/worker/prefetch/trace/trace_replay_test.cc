@@ -306,6 +306,94 @@ TEST(TraceReplayTest, OnlyReadsOfItsOwnFilesExtendTheSlowStartOfANewLeader) {
   EXPECT_GT(count_chunks_after_read("own/40"), 0);
 }
 
+// The second trace has taken the lead, and its ordered replay has reached the slow start's limit.
+// The job has read each chunk first at a file that both traces hold.
+class SlowStartTest : public testing::Test {
+ protected:
+  static TraceSet MakeTraces() {
+    const Trace first = MakeTrace({"shared"}, 5000);
+    Trace second = MakeTrace({"prologue"}, 100);
+    for (size_t index = 0; index < first.steps.size(); ++index) {
+      second.steps.push_back(first.steps[index]);
+      second.steps.push_back({fmt::format("own/{}", index), kFileBytes, 0, kFileBytes});
+    }
+    return BuildTraceSet({{first, second}});
+  }
+
+  void SetUp() override {
+    RequestRead("shared/0");
+    RequestRead("own/0");
+    std::vector<uint32_t> shared_units;
+    for (std::vector<uint32_t> units; !(units = TakeChunk()).empty();) {
+      const auto shared_unit = std::ranges::find_if(
+          units, [&](uint32_t unit) { return model_.GetStep(unit).path.starts_with("shared/"); });
+      if (shared_unit != units.end()) shared_units.push_back(*shared_unit);
+    }
+    ASSERT_FALSE(shared_units.empty());
+    for (const uint32_t unit : shared_units) replay_.ObserveHiddenRead(unit, inferred_units_);
+    ASSERT_TRUE(TakeChunk().empty());
+  }
+
+  uint32_t FindUnit(std::string_view path) const {
+    return model_.FindPathUnits(model_.paths().FindPath(SplitPath::FromPath(path)).value()).first;
+  }
+  // Returns true for a miss.
+  bool RequestRead(std::string_view path) {
+    replay_.ObserveFile(model_.units()[FindUnit(path)].path_index);
+    return replay_.ObserveUnit(FindUnit(path), inferred_units_);
+  }
+  std::vector<uint32_t> TakeChunk() { return replay_.TakeChunk(TraceReplay::Kind::kOrdered); }
+  // Returns the first file of `directory` that was neither predicted nor requested.
+  std::string FindUnpredictedFile(std::string_view directory) const {
+    const std::vector<uint32_t> taken_units = replay_.ListTakenUnits();
+    for (int index = 0;; ++index) {
+      std::string path = fmt::format("{}/{}", directory, index);
+      if (!std::ranges::binary_search(taken_units, FindUnit(path))) return path;
+    }
+  }
+
+  const TraceModel model_{MakeTraces()};
+  TraceReplay replay_{model_};
+  std::vector<uint32_t> inferred_units_;
+};
+
+TEST_F(SlowStartTest, ALaterRequestInAChunkExtendsIt) {
+  EXPECT_FALSE(RequestRead("own/10"));
+  EXPECT_FALSE(TakeChunk().empty());
+}
+
+TEST_F(SlowStartTest, ALaterReportedReadInAChunkExtendsItOnce) {
+  replay_.ObserveHiddenRead(FindUnit("own/10"), inferred_units_);
+  EXPECT_FALSE(TakeChunk().empty());
+  while (!TakeChunk().empty()) {
+  }
+  replay_.ObserveHiddenRead(FindUnit("own/10"), inferred_units_);
+  EXPECT_TRUE(TakeChunk().empty());
+}
+
+TEST_F(SlowStartTest, OnlyAMissOfTheLeadersOwnFileInItsOrderExtendsIt) {
+  EXPECT_TRUE(RequestRead(FindUnpredictedFile("shared")));
+  EXPECT_TRUE(TakeChunk().empty());
+  EXPECT_TRUE(RequestRead("own/2000"));
+  EXPECT_TRUE(TakeChunk().empty());
+  EXPECT_TRUE(RequestRead("own/2001"));
+  EXPECT_FALSE(TakeChunk().empty());
+}
+
+TEST(TraceReplayTest, ANewLeaderThatSharesMostFilesKeepsItsOrderedReplay) {
+  const Trace first = MakeTrace({"base"}, 20'000);
+  for (const size_t period : {3, 5, 7, 10, 13, 20, 30}) {
+    Trace job = first;
+    job.steps[1].path += ".own";
+    for (size_t index = 3000; index < job.steps.size(); index += period)
+      job.steps[index].path += ".own";
+    // The job skips "prologue", so `first` leads until the job reads a file that it lacks.
+    Trace second = MakeTrace({"prologue"}, 100);
+    second.steps.insert(second.steps.end(), job.steps.begin(), job.steps.end());
+    EXPECT_LT(SimulatedJob({first, second}).Run(job).miss_count, 100) << period;
+  }
+}
+
 TEST(TraceReplayTest, AFileThatItsTraceLacksSelectsOnlyOneMoreTrace) {
   // All programs share the directory "bin", and the job's trace lacks the file "extra/0".
   const auto make_program = [](const std::string& name, int program_file_count) {
