@@ -21,7 +21,6 @@ Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures
 | Numbers reused after a reboot, forged statuses to a mirror or an emptied replica, an unsigned `gc` report | [No node has the evidence](remaining-trust-in-servers.md). |
 | A symlink beyond the top million entries that passes another distant one | [The index](link-index.md) covers all others. |
 | A stale link count | [An attempt failed](bugs/link-count-outlasts-a-removed-name.md#failed-attempt). It needs a new format. |
-| An import omits new copies of a file that was restored after its purge | [The purge list keeps its content](bugs/import-omits-restored-content.md). |
 | A rare warm read in `usage` | [Fixed in part](bugs/usage-misses-reads.md). |
 | HTCondor's `PostCmd` and `STARTD.STARTER` if the local configuration is a command; transferred files of a revision that the worker lacks or has passed | Fixed in part; their bug files have the attempts. |
 | Very short pieces of a purged file in expired packs | [New start packs have none](bugs/purge-misses-short-start-fragment.md#fragments-of-under-16-bytes). |

@@ -144,6 +144,31 @@ def test_purged_file_is_not_imported_under_a_new_path(cluster, old, tree, option
     assert list_copies(cluster.origin.directory, secret[:64]) == []
 
 
+@pytest.mark.parametrize("case", ["import", "publish", "checkpoints", "expired revision"])
+def test_import_keeps_new_copies_of_restored_content(cluster, old, tree, case):
+    old.publish(write_tree(tree, {"secret": "secret"}))
+    run_import(cluster, old, "--path=/imported")
+    cluster.run_publisher_command("purge", "imported/v2/lib/core")
+    if case == "import":
+        old.publish(write_tree(tree, {"v2/lib/added": "added"}))
+        run_import(cluster, old, "--path=/imported", "--allow=purged-content")
+    else:
+        cluster.publish({"core": "core v2"}, "restored")
+    cluster.run_publisher_command("purge", "imported/secret")
+    if case == "expired revision":
+        cluster.run_publisher_command("gc", "--keep=0")
+    old.publish(write_tree(tree, {"v4/lib/core": "core v2", "v4/lib/secret": "secret"}))
+    run_import(cluster, old, "--path=/imported", *["--checkpoint-size=1"] * (case == "checkpoints"))
+    names = list_names(cluster, "/imported/v4/lib")
+    assert "core" in names and "secret" not in names
+
+    cluster.run_publisher_command("purge", "imported/v4/lib/core")
+    old.publish(write_tree(tree, {"v5/core": "core v2", "v5/other": "other"}))
+    run_import(cluster, old, "--path=/imported")
+    names = list_names(cluster, "/imported/v5")
+    assert "other" in names and "core" not in names
+
+
 def test_large_file_is_downloaded_once_after_a_purge(cluster, old, tree):
     old.publish(tree)
     run_import(cluster, old)

@@ -1,6 +1,8 @@
 """A purge also removes the file's extended attributes, and keeps those of other files."""
 
+import errno
 import os
+import re
 
 import pytest
 
@@ -173,3 +175,36 @@ def test_change_in_the_purged_catalog_commits_across_the_purge(running_cluster, 
     assert sorted(path.name for path in (mount.path / "app/data").glob("file*")) == expected_names
     assert os.getxattr(mount.path / "app/data/file1", NAME) == TOKENS[1]
     assert os.getxattr(mount.path / "again/data/file0", NAME) == TOKENS[0]
+
+
+@pytest.mark.parametrize("change", ["unrelated purge", "purge in the catalog", "publish"])
+def test_redacted_directory_is_readable_in_an_outage_unless_it_has_changed(cluster, source, change):
+    def purge_file(path):
+        cluster.run_publisher_command("purge", path)
+        mount.wait_for_revision(origin.get_revision())
+
+    origin = cluster.start_origin()
+    cluster.publish({"secret": "secret", "kept": "kept"}, "other")
+    if change == "publish":  # Relocated content would give the second publish another catalog.
+        for index in (1, 2):
+            (source / f"data/file{index}").write_text("")
+    revision = cluster.publish(source, "app")["revision"]
+    mount = cluster.start_mount("--no-prefetch", "--timeout=2s")
+    directory = get_revision_path(mount, revision) / "app/data"
+    directory.parent.stat()
+    purge_file("app/data/file0")
+    (directory / "file1").stat()
+    if change == "publish":
+        mount.wait_for_revision(cluster.publish(source, "app")["revision"])
+    else:
+        purge_file("other/secret" if change == "unrelated purge" else "app/data/file1")
+    digest = re.search(r"(?m)^purge-list (\w+)", origin.fetch("manifest").decode())[1]
+    purge_list = origin.fetch(f"objects/{digest[:2]}/{digest[2:]}")
+    wait_until(lambda: list_copies(mount.cache_directory, purge_list), "the cached purge list")
+    origin.stop()
+    if change == "unrelated purge":
+        assert os.getxattr(directory / "file2", NAME) == TOKENS[2]
+    else:
+        with pytest.raises(OSError) as error:
+            (directory / "file2").stat()
+        assert error.value.errno == errno.EIO

@@ -5,6 +5,7 @@
 
 #include "catalog/listing_builder.h"
 #include "catalog/revision_index.h"
+#include "catalog/tree_diff.h"
 #include "catalog/tree_editor.h"
 #include "format/catalog_codec.h"
 #include "format/references.h"
@@ -37,6 +38,14 @@ bool HasFileAttributes(const Listing& listing) {
   return std::ranges::any_of(listing.entries(), [](const Entry& entry) {
     return entry.is_directory() ? HasFileAttributes(*entry.listing)
                                 : !entry.GetMetadata().attributes.empty();
+  });
+}
+
+// Loads no shard.
+bool HasContentAmong(const Listing& listing, const std::set<Hash>& content_ids) {
+  return std::ranges::any_of(listing.entries(), [&](const Entry& entry) {
+    if (entry.is_directory()) return HasContentAmong(*entry.listing, content_ids);
+    return entry.is_file() && content_ids.contains(ComputePurgedContentId(entry.content_hash));
   });
 }
 
@@ -145,6 +154,20 @@ ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
   return cached ? std::get<ListingPtr>(*cached) : nullptr;
 }
 
+StatusOr<ListingPtr> ReuseRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
+                                          const Manifest& earlier, const ObjectRef& catalog) {
+  ListingPtr listing = FindRedactedCatalog(*reader.cache(), earlier, catalog);
+  if (listing == nullptr || earlier.revision > manifest.revision) return nullptr;
+  ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, catalog.hash));
+  if (!is_purged) return nullptr;
+  ZENITH_ASSIGN_OR_RETURN(const std::set<Hash> later_ids,
+                          ListPurgedContentIds(reader, manifest, earlier.purge_revision));
+  if (HasContentAmong(*listing, later_ids)) return nullptr;
+  reader.cache()->Insert(ComputeRedactionKey(manifest, catalog), listing,
+                         catalog.size * kDecodedSizeFactor);
+  return listing;
+}
+
 StatusOr<std::string> GetInventoryId(const TreeReader& reader, const Manifest& manifest) {
   ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
                           FindDirectory(reader, manifest, kInventoryDirectory));
@@ -231,6 +254,38 @@ StatusOr<std::set<Hash>> ListPurgedContentIds(const TreeReader& reader, const Ma
     if (id.ok() && ParseUint64(entry.symlink_target) >= revision) ids.insert(*id);
     return true;
   }));
+  return ids;
+}
+
+StatusOr<std::set<Hash>> ListRestoredContentIds(const TreeReader& reader,
+                                                const Manifest& manifest) {
+  std::set<Hash> ids;
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
+                          FindDirectory(reader, manifest, kContentDirectory));
+  if (directory == nullptr) return ids;
+  ZENITH_ASSIGN_OR_RETURN(const auto purged_ids, ListPurgedContentIds(reader, manifest, 0));
+  uint64_t first_revision = manifest.revision;
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [&](const Entry& entry) {
+    first_revision = std::min(first_revision, ParseUint64(entry.symlink_target).value_or(0));
+    return true;
+  }));
+  // Each purge rewrites the retained revisions, so this one has no purged content.
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const auto record, index.FindRevision(first_revision));
+  EntryPtr old_root;
+  if (record) {
+    ZENITH_ASSIGN_OR_RETURN(old_root, reader.LoadRoot(record->root));
+  }
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader.LoadRoot(manifest.root));
+  const auto visit = [&](const TreePath& /*path*/, const Entry* /*old_entry*/, const Entry* entry) {
+    if (entry != nullptr && entry->is_file() && entry->size > 0) {
+      const Hash id = ComputePurgedContentId(entry->content_hash);
+      if (purged_ids.contains(id)) ids.insert(id);
+    }
+    return entry != nullptr;
+  };
+  ZENITH_RETURN_IF_ERROR(
+      DiffTrees(reader, old_root.get(), root.get(), visit, CatalogLoading::kParallel));
   return ids;
 }
 

@@ -40,6 +40,10 @@ StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifes
 // null. A publish of the same catalog changes that list, and so ends the replacement.
 ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
                                const ObjectRef& catalog);
+// Returns FindRedactedCatalog for `earlier` if LoadRedactedCatalog would give the same attributes
+// for `manifest`, and caches it for that. Otherwise returns null. Loads only the purge list.
+StatusOr<ListingPtr> ReuseRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
+                                          const Manifest& earlier, const ObjectRef& catalog);
 
 // The objects that the latest purge has searched or written. It could not search any other, such as
 // a pack that it had collected, so each server deletes those once, unless its manifest reaches
@@ -71,6 +75,9 @@ Status RecordPurgedContent(const TreeReader& reader, const ObjectWriter& writer,
 // Returns the IDs of the content that was purged after `revision`. Origins of 0.3.0 recorded none.
 StatusOr<std::set<Hash>> ListPurgedContentIds(const TreeReader& reader, const Manifest& manifest,
                                               uint64_t revision);
+// Returns the IDs of the purged content that nonempty files of `manifest.root` have again. Reads
+// the changes since the first purge, or the whole tree if that revision has expired.
+StatusOr<std::set<Hash>> ListRestoredContentIds(const TreeReader& reader, const Manifest& manifest);
 
 // Returns a conflict if `manifest` has a purge after `purge_revision`, the last one when a change
 // began. The change may then hold a copy of the purged content, in packs that the purge never saw.

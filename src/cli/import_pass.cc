@@ -155,10 +155,13 @@ class ImportPass {
     ZENITH_ASSIGN_OR_RETURN(ImportBase base, ImportBase::Load(store, options_.path));
     ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
     if (!GetGuard().Allows(GuardRule::kPurgedContent)) {
-      ZENITH_ASSIGN_OR_RETURN(
-          std::set<Hash> purged_ids,
-          ListPurgedContentIds(store.reader(), store.origin().base_manifest(), 0));
-      purge_filter_.SetContentIds(std::move(purged_ids));
+      const Manifest& manifest = store.origin().base_manifest();
+      ZENITH_ASSIGN_OR_RETURN(std::set<Hash> purged_ids,
+                              ListPurgedContentIds(store.reader(), manifest, 0));
+      // Only the source of this context reads files, and `store` outlives it.
+      purge_filter_.SetContentIds(
+          manifest.purge_revision, std::move(purged_ids),
+          [&store, manifest] { return ListRestoredContentIds(store.reader(), manifest); });
     }
     return SourceContext{
         cache_,          store.reader(),

@@ -109,8 +109,11 @@ class CatalogSource : public Source {
         position.old_entry != nullptr && position.old_entry->parts == file.parts;
     if (!is_unchanged) return context_.purge_filter.IsKnownAsPurged(file.parts);
     if (position.base != nullptr) return false;
-    return RemoteContent(context_.cache, context_.purge_filter, position.path, file.parts)
-        .IsPurged();
+    const RemoteContent content(context_.cache, context_.purge_filter, position.path, file.parts);
+    ZENITH_ASSIGN_OR_RETURN(const bool is_purged, content.IsPurged());
+    // The purge may have been for the attributes, which another copy does not restore.
+    return is_purged || (!file.entry.GetMetadata().attributes.empty() &&
+                         context_.purge_filter.IsKnownAsRestored(file.parts));
   }
 
   StatusOr<SourceItem> MakeItem(const CatalogEntry& child, Position position) {

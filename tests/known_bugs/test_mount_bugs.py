@@ -19,7 +19,6 @@ from test_mount_privileges import find_broker
 from test_mount_reload import offline_mount_with_root_in_memory, read_in_job  # noqa: F401
 from test_mount_users import check_inode_limit_through_fusermount, run_script  # noqa: F401
 from test_mount_waiting import KERNEL_VERSION
-from test_purge_attributes import source  # noqa: F401 (fixture)
 
 pytestmark = [
     pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False),
@@ -135,23 +134,3 @@ def test_downgrade_with_a_read_only_cache_keeps_the_mount(cluster, old_binary, t
         stack.callback(mount.kill)
         command.wait(20)
         assert mount.get_status()
-
-
-def test_redacted_directory_is_readable_in_an_outage_after_another_purge(
-        cluster, source):  # noqa: F811
-    """redacted-catalog-is-lost-at-next-purge"""
-    def purge_file(path):
-        cluster.run_publisher_command("purge", path)
-        mount.wait_for_revision(cluster.origin.get_revision())
-
-    cluster.start_origin()
-    cluster.publish({"secret": "secret", "kept": "kept"}, "other")
-    revision = cluster.publish(source, "app")["revision"]
-    mount = cluster.start_mount("--no-prefetch", "--timeout=2s")
-    directory = mount.path / f".zenith/revisions/{revision}/app/data"
-    directory.parent.stat()
-    purge_file("app/data/file0")
-    assert (directory / "file1").stat().st_size == 9
-    purge_file("other/secret")
-    cluster.origin.stop()
-    assert (directory / "file2").stat().st_size == 9

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from harness.trees import write_tree
-from test_import_cvmfs import list_names, old, run_import, tree  # noqa: F401 (fixtures)
 from test_link_guard import publish_distant_view
 from test_publish_conflicts import check_restarted_publish
 
@@ -54,15 +53,3 @@ def test_link_through_another_distant_link_is_protected(cluster):
     cluster.publish({"bin/tool": "1", "bin/other": "2"}, "app/v1")
     publish_distant_view(cluster, {"release": "TOP/app/v1", "tool": "release/bin/tool"})
     cluster.run_publisher_command("rm", "app/v1/bin/tool", expected_exit_code=1)
-
-
-def test_import_keeps_new_copies_of_restored_content(cluster, old, tree):  # noqa: F811
-    """import-omits-restored-content"""
-    old.publish(tree)
-    run_import(cluster, old)
-    cluster.run_publisher_command("purge", "v2/lib/core")
-    old.publish(write_tree(tree, {"v2/lib/added": "added"}))
-    run_import(cluster, old, "--allow=purged-content")
-    old.publish(write_tree(tree, {"v4/lib/core": "core v2"}))
-    run_import(cluster, old)
-    assert "core" in list_names(cluster, "/v4/lib")

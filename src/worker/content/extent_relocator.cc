@@ -39,9 +39,16 @@ StatusOr<ListingPtr> ExtentRelocator::RelocateCatalog(const TreeReader& reader,
   if (verified == nullptr || verified->manifest.format_version < 2) return error;
   if (absl::IsNotFound(error) && IsRefreshPending(loads)) return MakePendingError();
   verified = source_.get_manifest();
-  const StatusOr<ListingPtr> listing =
-      LoadRedactedCatalog(loads.HasTransientFailure() ? source_.make_cache_reader(loads) : reader,
-                          verified->manifest, catalog);
+  const TreeReader cache_reader = source_.make_cache_reader(loads);
+  StatusOr<ListingPtr> listing = LoadRedactedCatalog(
+      loads.HasTransientFailure() ? cache_reader : reader, verified->manifest, catalog);
+  if (!listing.ok() && !IsPending(listing.status())) {
+    // An adoption fetches the purge list, but not the revision index that names the copy.
+    for (const auto& earlier : source_.list_purge_manifests()) {
+      listing = ReuseRedactedCatalog(cache_reader, verified->manifest, earlier->manifest, catalog);
+      if (!listing.ok() || *listing != nullptr) break;
+    }
+  }
   return IsPending(listing.status()) || listing.value_or(nullptr) != nullptr ? listing : error;
 }
 
