@@ -100,3 +100,22 @@ def test_takeovers_between_two_standbys_need_no_review(
     shorten_timeout(origin)
     wait_until_ready(origin)
     rotate_signing_key(cluster)
+
+
+@pytest.mark.parametrize("seconds, expected_seconds", [(17, 17), (300, 60)])
+def test_takeover_with_a_review_keeps_the_shorter_lifetime_and_warns(
+        cluster, start_standby, seconds, expected_seconds):  # noqa: F811
+    """The --upstream of the first server is another spelling of the second one's --url."""
+    start_group(cluster)
+    origin, standby = cluster.origin, start_standby()
+    origin.arguments += ["--standby", "--upstream", f"http://localhost:{standby.port}"]
+    origin.kill()
+    standby.arguments.append(f"--lifetime={seconds}s")
+    shorten_timeout(standby)
+    revision, _ = publish_to_origins(cluster, [standby], "first", {"file": "first"})
+    wait_for_standby(origin.start(), revision)
+    standby.kill()
+    shorten_timeout(origin)
+    publish_to_origins(cluster, [origin], "second", {"file": "second"})
+    assert f"\nlifetime {expected_seconds}\n".encode() in origin.fetch("manifest")
+    assert f"changed the manifest lifetime from 60 s to {seconds} s" in origin.read_log()

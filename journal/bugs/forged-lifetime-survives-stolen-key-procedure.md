@@ -14,7 +14,7 @@ Each manifest copies the lifetime of the head, and no step of the review shows i
 
 ## Fix
 
-An origin that adopts a revision under review records its own lifetime, and gives it to its next manifest. A forged format version or purge list cannot be taken back in this way,
+An origin that adopts a revision under review records its own lifetime, and gives it to its next manifest if it is the shorter one. A forged format version or purge list cannot be taken back in this way,
 since nodes have acted on it; the manual's procedure for a doubtful history covers those.
 
 ## Tests
@@ -23,4 +23,5 @@ since nodes have acted on it; the manual's procedure for a doubtful history cove
 
 ## Cost
 
-A lifetime that a genuine successor has set is undone if a former origin without `--lifetime` takes over again.
+An origin without `--lifetime` cannot tell a genuine change from a forged one. So it undoes a genuine increase, and keeps a forged decrease, which causes more polls but delays no
+mount. It logs a warning in both cases.

@@ -33,5 +33,5 @@ tests/test_stolen_key_takeover.py, and `ReportsEachFollowedOriginUntilAnotherKey
 After a genuine takeover, the first change of the signing key needs a review at a server that returns without `--standby` on an empty directory, and at one whose `--upstream` options
 omit the other server's `--url`. The first version also demanded one from a standby without `--upstream`, which an ordinary pair of standbys would have met.
 
-Such a server distrusts the other's manifest lifetime too, so without `--lifetime` it restores its own earlier one. Expected to fail: `test_takeover_with_a_review_keeps_a_genuine_lifetime` in
-tests/known_bugs/test_trust_bugs.py.
+Such a server distrusts the other's manifest lifetime too. At first it silently restored its own earlier one, which could delay mounts beyond what the operator had set. Without
+`--lifetime`, it now [takes the shorter one](forged-lifetime-survives-stolen-key-procedure.md#cost), and logs both: `test_takeover_with_a_review_keeps_the_shorter_lifetime_and_warns`.

@@ -16,6 +16,17 @@ namespace {
 constexpr int kPurgeRoundCount = 3;
 constexpr std::chrono::milliseconds kStopCheckInterval{100};
 
+// `own_seconds` is set if the head may be forged. The shorter lifetime delays no mount.
+uint64_t ChooseLifetimeSeconds(uint64_t head_seconds, std::optional<uint64_t> own_seconds) {
+  if (!own_seconds || *own_seconds == head_seconds) return head_seconds;
+  const uint64_t seconds = std::min(head_seconds, *own_seconds);
+  LogWarning(
+      "revisions that need a review have changed the manifest lifetime from {} s to {} s; new "
+      "manifests get {} s, unless the origin is restarted with --lifetime",
+      *own_seconds, head_seconds, seconds);
+  return seconds;
+}
+
 }  // namespace
 
 Committer::Committer(Repository& repository, SigningKeys& signing_keys,
@@ -203,8 +214,10 @@ StatusOr<CommitReply> Committer::ApplyChangeSet(const CommitRequest& request,
   }
   // Replication::Commit syncs too, but a failure here is certain to have committed nothing.
   ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
-  draft.manifest.lifetime_seconds = lifetime_seconds_.value_or(
-      replication_.get()->GetOwnLifetimeSeconds().value_or(draft.manifest.lifetime_seconds));
+  draft.manifest.lifetime_seconds =
+      lifetime_seconds_ ? *lifetime_seconds_
+                        : ChooseLifetimeSeconds(draft.manifest.lifetime_seconds,
+                                                replication_.get()->GetOwnLifetimeSeconds());
   const Status status = replication_.get()->Commit(EncodeManifest(draft.manifest, signing_key),
                                                    request.checked_catalogs);
   if (absl::IsNotFound(status)) return status;

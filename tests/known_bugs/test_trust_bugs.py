@@ -211,22 +211,6 @@ def test_replica_that_has_missed_a_replacement_of_the_key_serves_without_the_ori
     assert poll_until(lambda: replica.get_revision() == revision)
 
 
-def test_takeover_with_a_review_keeps_a_genuine_lifetime(cluster, start_standby):  # noqa: F811
-    """The --upstream of the first server is another spelling of the second one's --url."""
-    start_group(cluster)
-    origin, standby = cluster.origin, start_standby()
-    origin.arguments += ["--standby", "--upstream", f"http://localhost:{standby.port}"]
-    origin.kill()
-    standby.arguments.append("--lifetime=17s")
-    shorten_timeout(standby)
-    revision, _ = publish_to_origins(cluster, [standby], "first", {"file": "first"})
-    wait_for_standby(origin.start(), revision)
-    standby.kill()
-    shorten_timeout(origin)
-    publish_to_origins(cluster, [origin], "second", {"file": "second"})
-    assert b"\nlifetime 17\n" in origin.fetch("manifest")
-
-
 def test_restored_origin_with_its_first_replica_reuses_no_revision_number(cluster):
     origin = cluster.origin = create_origin(cluster, [])
     restore_disk = save_disk(origin)
