@@ -353,6 +353,14 @@ def test_package_keeps_the_site_s_local_configuration(node, value):
         assert node.run(f"{query} -subsystem STARTD X LOCAL_CONFIG_FILE") == f'"1" {value}'
 
 
+def test_later_file_passes_the_local_configuration_to_a_command(node):
+    assert node.run("""
+        printf 'X = 1\\nSTARTD.STARTER = /absent\\n' >/etc/condor/condor_config.local
+        echo 'LOCAL_CONFIG_FILE = /bin/cat $(LOCAL_CONFIG_FILE) |' >/etc/condor/config.d/99-zz
+        CONDOR_IDS=1.1 condor_config_val -subsystem STARTD X STARTER
+    """) == "1 /usr/libexec/zenith/htcondor-starter"
+
+
 def test_job_s_libraries_and_locale_do_not_reach_the_wrapper(node):
     node.run("mkdir libraries; echo invalid >libraries/libtinfo.so.6")
     variables = {"LD_LIBRARY_PATH": "/mnt/shared/libraries", "LC_ALL": "absent", "PS1": "prompt"}

@@ -72,9 +72,8 @@ def test_htcondor_job_gets_no_file_that_its_revision_has_removed(node):  # noqa:
 
 @pytest.mark.parametrize("main_setting, later_setting", [
     ("LOCAL_CONFIG_FILE = $(LATER)", "LATER = /bin/true |"),
-    ("", "LOCAL_CONFIG_FILE = /bin/cat /dev/null $(LOCAL_CONFIG_FILE) |"),
     ("", "if $(START)\nendif"),
-], ids=["macro", "argument", "condition"])
+], ids=["macro", "condition"])
 def test_startd_reads_a_later_configuration_file(node, main_setting, later_setting):  # noqa: F811
     node.run(f"""
         touch /etc/condor/condor_config.local
