@@ -6,6 +6,7 @@ import pytest
 
 from harness import Cluster
 from harness.processes import PROJECT_ROOT
+from harness.revision_witnesses import remove_revision_witnesses_on_exit
 from harness.worker_node import start_worker_node  # noqa: F401 (a fixture)
 
 pytest_plugins = ["harness.determinism_plugin", "harness.scheduling_plugin"]
@@ -30,6 +31,18 @@ def pytest_runtest_makereport(item):
 def isolate_mount_state(tmp_path_factory, monkeypatch):
     """Keeps the revisions that mounts record outside their caches out of /var/lib."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
+@pytest.fixture(autouse=True, scope="module")
+def remove_witnesses_of_module():
+    with remove_revision_witnesses_on_exit():
+        yield
+
+
+@pytest.fixture(autouse=True)
+def remove_witnesses_of_test():
+    with remove_revision_witnesses_on_exit():
+        yield
 
 
 @pytest.fixture

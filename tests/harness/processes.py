@@ -10,6 +10,8 @@ import subprocess
 import time
 from pathlib import Path
 
+from harness.revision_witnesses import record_origin
+
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
 ZENITH_BINARY = str(Path(os.environ.get("ZENITH_BINARY", PROJECT_ROOT / "build/zenith")).resolve())
 TIMEOUT_SECONDS = 120
@@ -101,6 +103,8 @@ class Process:
         self._ready_text = ready_text
 
     def start(self):
+        if self.arguments[:1] == ["origin"]:
+            record_origin(Path(self.arguments[1]))
         with open(self.log_path, "ab") as log:
             ready_count = self.read_log().count(self._ready_text)
             self.process = subprocess.Popen(
