@@ -39,6 +39,7 @@ Before all of them the job sent 1,300 to 2,900 `READ`s.
   is ahead has no spare budget, so each slice of large files proved 55% of its bytes, although the small files had proven more than enough.
 - **The lookahead was measured wrongly.** It ended at the latest position that any read had confirmed. An urgent slice is last, and is read at once, so each miss
   made 400 MB of lookahead count as 0.
+  That limit now applies only to [positions over 32 MiB ahead](bugs/partial-use-stalled-the-replay.md).
 - **No checkpoints at all** above a lookahead of 256 MiB left 517 of them, but was rejected on paper. The effect shows one lookahead later, when a run of large
   files has nothing left that refills the budget. `proof_quota_test.cc` has such runs.
 - The window's first step size was one byte per fetched byte. In a simulation it oscillated and reached 70% of the stores' rate; a quarter reaches 93%.

@@ -229,6 +229,13 @@ TEST_F(PrefetchExecutorTest, OneReadFarAheadKeepsTheLookahead) {
   EXPECT_EQ(stream->budget->GetLookaheadBytes(), 0);
 }
 
+TEST_F(PrefetchExecutorTest, OneReadAtTheEndOfAShortLookaheadConsumesIt) {
+  const PrefetchStreamPtr stream = MakeStream({.limits = {.initial_bytes = kGiB}});
+  ASSERT_OK(StartBatch(stream, {MakeRange("large", 0, 4 * kMiB)}).get());
+  executor_->ConfirmRead(*LookUp("large").value(), 4 * kMiB - 1, 1);
+  EXPECT_EQ(stream->budget->GetLookaheadBytes(), 0);
+}
+
 TEST_F(PrefetchExecutorTest, AStreamWaitsForItsBudgetAndSparesOthers) {
   PrefetchStreamPtr stream = MakeStream({.limits = {.initial_bytes = kCostPerFetchedByte * kMiB}});
   std::future<Status> limited = StartBatch(stream, {MakeRange("large")});

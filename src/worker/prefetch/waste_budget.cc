@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace zenith {
 namespace {
 
 // Stored content is charged at 1/kContentDiscount, because it wastes only this worker's CPU time.
 constexpr uint64_t kContentDiscount = 3;
+// A job that skips predictions reaches a position this near at once. Otherwise its position would
+// lag, and a low limit on the lookahead would stop the replay behind the job.
+constexpr uint64_t kMaxSkippedBytes = 32 * kMiB;
 
 int64_t GetChargedBytes(WasteBudget::Cost cost) {
   return static_cast<int64_t>(std::max(cost.fetch_bytes, cost.content_bytes / kContentDiscount));
@@ -57,8 +62,9 @@ void WasteBudget::Confirm(Cost cost, uint64_t position, uint64_t max_advance_byt
   const MutexLock lock(mutex_);
   unconfirmed_bytes_ -= GetChargedBytes(cost);
   confirmed_fetch_bytes_ += cost.fetch_bytes;
-  reached_position_ =
-      std::clamp(position, reached_position_, reached_position_ + max_advance_bytes);
+  if (position > reached_position_ + kMaxSkippedBytes)
+    position = std::min(position, reached_position_ + max_advance_bytes);
+  reached_position_ = std::max(reached_position_, position);
 }
 
 void WasteBudget::RecordMiss(Cost cost) {

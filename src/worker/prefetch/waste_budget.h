@@ -53,7 +53,7 @@ class WasteBudget {
   // May exceed the available bytes. Returns the position of `cost`, for Confirm.
   uint64_t Spend(Cost cost);
   // The job has used the part `cost` of the prediction for which Spend returned `position`.
-  // The job's position advances by at most `max_advance_bytes`.
+  // If `position` is far ahead, the job's position advances by at most `max_advance_bytes`.
   void Confirm(Cost cost, uint64_t position, uint64_t max_advance_bytes = Limits::kUnlimitedBytes);
   // The job reads `cost`, which no prediction has delivered.
   void RecordMiss(Cost cost);
