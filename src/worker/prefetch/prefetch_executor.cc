@@ -285,14 +285,14 @@ uint64_t PrefetchExecutor::GetMaxLookaheadBytes(size_t stream_count) const {
 
 uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool is_guess) {
   if (stream.target == PrefetchTarget::kSite) return kHintSliceBytes;
-  const uint64_t min_window_bytes = window_.min_bytes();
-  const uint64_t reserve_bytes = min_window_bytes / 2;
+  const uint64_t reserve_bytes = window_bytes_ / 2;
   const bool is_deferrable = !stream.is_urgent && !is_guess;
-  // Lookups are up to `min_window_bytes` ahead of the window.
-  const uint64_t max_running_bytes = window_.limit_bytes() + min_window_bytes;
-  if (is_deferrable ? running_bytes_ >= max_running_bytes
-                    : running_bytes_ >= max_running_bytes + reserve_bytes ||
-                          !window_.HasSpace(stream.is_urgent ? reserve_bytes : 0))
+  // Lookups are up to `window_bytes_` ahead of the window.
+  const uint64_t max_running_bytes = 2 * window_bytes_;
+  if (is_deferrable
+          ? running_bytes_ >= max_running_bytes
+          : running_bytes_ >= max_running_bytes + reserve_bytes ||
+                used_window_bytes_ >= window_bytes_ + (stream.is_urgent ? reserve_bytes : 0))
     return 0;
   if (is_guess) return kMaxUrgentSliceBytes;
   const uint64_t max_lookahead_bytes = GetMaxLookaheadBytes(queues_.size());
@@ -308,7 +308,7 @@ uint64_t PrefetchExecutor::ChooseSliceBytes(const PrefetchStream& stream, bool i
   // slice, and each slice costs a checkpoint.
   const uint64_t affordable_bytes =
       std::max(available_bytes, stream.limits.initial_bytes / kInitialBytesPerOverdraft);
-  return std::clamp(std::min({max_lookahead_bytes / 4, min_window_bytes / 3, affordable_bytes}),
+  return std::clamp(std::min({max_lookahead_bytes / 4, window_bytes_ / 3, affordable_bytes}),
                     kMinSliceBytes, stream.is_urgent ? kMaxUrgentSliceBytes : kMaxSliceBytes);
 }
 
@@ -442,7 +442,7 @@ void PrefetchExecutor::StartSlice(const BatchPtr& batch, Slice slice, PreloadTar
 }
 
 void PrefetchExecutor::FetchDeferredSlices() {
-  while (!deferred_slices_.empty() && window_.HasSpace()) {
+  while (!deferred_slices_.empty() && used_window_bytes_ < window_bytes_) {
     const SlicePtr running = std::move(deferred_slices_.front());
     deferred_slices_.pop_front();
     running->is_dropped |= running->batch->stream.expired();
@@ -454,10 +454,9 @@ void PrefetchExecutor::FetchDeferredSlices() {
 }
 
 void PrefetchExecutor::FetchSlice(const SlicePtr& running) {
-  window_.BeginFetch(running->block_bytes);
+  used_window_bytes_ += running->block_bytes;
   const auto loads = LoadContext::Create(FetchPriority::kSpeculative);
-  const auto end_fetch = [this, running, loads, start_time = GetMonotonicTime()] {
-    window_.EndFetch(running->block_bytes, GetMonotonicTime() - start_time);
+  const auto end_fetch = [this, running, loads] {
     EndFetch(*running, *loads);
     if (--running->pending_stage_count == 0) StoreSlice(running);
   };
@@ -504,7 +503,7 @@ void PrefetchExecutor::StoreSlice(const SlicePtr& running) {
 }
 
 void PrefetchExecutor::EndSlice(const RunningSlice& running) {
-  window_.EndStores(running.block_bytes);
+  used_window_bytes_ -= running.block_bytes;
   running_bytes_ -= running.total_bytes;
   ReleaseBatch(*running.batch);
 }

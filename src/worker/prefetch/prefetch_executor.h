@@ -25,7 +25,7 @@ uint64_t GetFetchCostBytes(const BlockRef& block);
 // Runs the batches of each stream in order while its budget lasts, and takes turns among the
 // streams. It cuts a batch of any size into slices and skips what is already at its target. The
 // lookups of a slice start at once, and the fetch of its blocks when they fit into the
-// FetchWindow, so names are resolved ahead of content. Its pages are stored when both have ended.
+// window, so names are resolved ahead of content. Its pages are stored when both have ended.
 //
 // Only a read of a block confirms its fetch, and the kernel sends no request for a stored page. It
 // reports the read of a watched file, which proves the block of a small one, and a probe finds the
@@ -42,12 +42,14 @@ class PrefetchExecutor {
   // All streams together stay at most `max_lookahead_bytes` ahead of their jobs.
   // Stop `fetcher` before destroying this object.
   PrefetchExecutor(Fetcher& fetcher, BlockStore& blocks, BlockCache& cache, CatalogStore& catalogs,
-                   uint64_t max_lookahead_bytes = UINT64_MAX)
+                   uint64_t max_lookahead_bytes = UINT64_MAX,
+                   uint64_t window_bytes = GetFetchWindowBytes(/*has_peer_exchange=*/false))
       : fetcher_(fetcher),
         blocks_(blocks),
         cache_(cache),
         catalogs_(catalogs),
-        max_lookahead_bytes_(max_lookahead_bytes) {}
+        max_lookahead_bytes_(max_lookahead_bytes),
+        window_bytes_(window_bytes) {}
 
   // Call at most once. `target` is used until Stop.
   void SetPreloadTarget(PreloadTarget* target);
@@ -167,6 +169,7 @@ class PrefetchExecutor {
   BlockCache& cache_;
   CatalogStore& catalogs_;
   const uint64_t max_lookahead_bytes_;
+  const uint64_t window_bytes_;
   SiteModel site_{fetcher_};
   const PrefetchStreamPtr pack_stream_ = MakeStream({});  // Fetches what cannot be hinted.
   MappingProber prober_{fetcher_,
@@ -197,9 +200,9 @@ class PrefetchExecutor {
   // A new stream may reuse an address. It starts without lookahead, which resets the quota.
   RecentMap<const PrefetchStream*, ProofQuota> quotas_{1024};
   std::deque<SlicePtr> deferred_slices_;  // They wait for space in the window.
-  FetchWindow window_{GetShareBytes(kPrefetchWindowMemory), GetMaxFetchWindowBytes()};
-  uint64_t running_bytes_ = 0;         // The sum of `total_bytes` after StartSlice.
-  bool has_exhausted_budget_ = false;  // In the current call of StartSlices.
+  uint64_t used_window_bytes_ = 0;        // The sum of `block_bytes` after FetchSlice.
+  uint64_t running_bytes_ = 0;            // The sum of `total_bytes` after StartSlice.
+  bool has_exhausted_budget_ = false;     // In the current call of StartSlices.
 
   // Batches and slices bound the number of events.
   ThreadPool thread_{"prefetch-exec", 1, SIZE_MAX};

@@ -44,8 +44,9 @@ int GetThreadCount(PreloadTaskKind kind) {
 // The pool holds the blocks of both windows. It is a file that is mapped twice, so `ulimit`
 // applies.
 uint64_t GetBufferPoolBytes() {
-  return std::min({GetShareBytes(kFetchedBlockMemory) + GetMaxFetchWindowBytes(),
-                   GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
+  return std::min(
+      {GetShareBytes(kFetchedBlockMemory) + GetFetchWindowBytes(/*has_peer_exchange=*/true),
+       GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
 }
 
 void CloseOtherDescriptors(std::array<int, 4> kept_descriptors) {
