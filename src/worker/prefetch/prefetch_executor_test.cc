@@ -73,6 +73,7 @@ class PrefetchExecutorTest : public ClientFixture {
     executor_->Stop();
     fetcher_->Stop();
     blocks_->Stop();
+    pool_.WaitUntilIdle();  // Its tasks use `catalogs_`, which is destroyed first.
   }
 
   PrefetchStep MakeRange(const std::string& path, uint64_t offset = 0,
