@@ -238,12 +238,8 @@ class ClientImpl final : public Client {
            std::min(catalog_cache_->GetTotalCost(), catalog_bytes);
   }};
   FileReader files_{blocks_, catalogs_, block_cache_};
-  PrefetchExecutor executor_{*fetcher_,
-                             blocks_,
-                             block_cache_,
-                             catalogs_,
-                             std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes()),
-                             GetFetchWindowBytes(options_.peers.listen_address.has_value())};
+  PrefetchExecutor executor_{*fetcher_, blocks_, block_cache_, catalogs_,
+                             std::min(options_.cache_bytes / 4, GetPageCacheLookaheadBytes())};
   PrefetchPlanner planner_{{*fetcher_, catalogs_, files_, executor_, *errors_, prefetch_pool_},
                            options_.report_traces,
                            options_.recorder};

@@ -19,7 +19,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                         help="the address for proxies and workers, on a trusted network")
     parser.add_argument("--workers", type=int, required=True, help="machines with storm-worker")
     parser.add_argument("--proxies", type=int, default=2, help="machines with storm-proxy")
-    parser.add_argument("--publish-delay", type=float, default=15, metavar="SECONDS",
+    parser.add_argument("--publish-delay", type=float, default=2, metavar="SECONDS",
                         help="from the publish to the first arrival (default: %(default)s)")
     parser.add_argument("--window", type=float, default=60, metavar="SECONDS",
                         help="workers arrive at random times in it (default: %(default)s)")

@@ -10,7 +10,7 @@
 #include "fetch/fetch_counters.h"
 #include "worker/content/block_cache.h"
 #include "worker/content/catalog_store.h"
-#include "worker/prefetch/fetch_window.h"
+#include "worker/content/memory_budget.h"
 #include "worker/prefetch/mapping_prober.h"
 #include "worker/prefetch/prefetch_activity.h"
 #include "worker/prefetch/proof_quota.h"
@@ -42,14 +42,12 @@ class PrefetchExecutor {
   // All streams together stay at most `max_lookahead_bytes` ahead of their jobs.
   // Stop `fetcher` before destroying this object.
   PrefetchExecutor(Fetcher& fetcher, BlockStore& blocks, BlockCache& cache, CatalogStore& catalogs,
-                   uint64_t max_lookahead_bytes = UINT64_MAX,
-                   uint64_t window_bytes = GetFetchWindowBytes(/*has_peer_exchange=*/false))
+                   uint64_t max_lookahead_bytes = UINT64_MAX)
       : fetcher_(fetcher),
         blocks_(blocks),
         cache_(cache),
         catalogs_(catalogs),
-        max_lookahead_bytes_(max_lookahead_bytes),
-        window_bytes_(window_bytes) {}
+        max_lookahead_bytes_(max_lookahead_bytes) {}
 
   // Call at most once. `target` is used until Stop.
   void SetPreloadTarget(PreloadTarget* target);
@@ -169,7 +167,7 @@ class PrefetchExecutor {
   BlockCache& cache_;
   CatalogStore& catalogs_;
   const uint64_t max_lookahead_bytes_;
-  const uint64_t window_bytes_;
+  const uint64_t window_bytes_ = GetShareBytes(kPrefetchWindowMemory);
   SiteModel site_{fetcher_};
   const PrefetchStreamPtr pack_stream_ = MakeStream({});  // Fetches what cannot be hinted.
   MappingProber prober_{fetcher_,

@@ -184,18 +184,6 @@ TEST_F(PrefetchExecutorTest, NamesAreLookedUpAheadOfTheFetches) {
   EXPECT_EQ(target_.released_bytes, 64 * kMiB);
 }
 
-TEST_F(PrefetchExecutorTest, TheWindowOfPeerExchangeHoldsMoreBlocks) {
-  executor_->Stop();
-  executor_.emplace(*fetcher_, *blocks_, block_cache_, *catalogs_, UINT64_MAX,
-                    GetFetchWindowBytes(/*has_peer_exchange=*/true));
-  executor_->SetPreloadTarget(&target_);
-  const PrefetchStreamPtr stream = MakeStream({PrefetchTarget::kPageCache});
-  std::future<Status> result = StartBatch(stream, {MakeRange("large")});
-  EXPECT_TRUE(WaitUntil([&] { return target_.looked_up_bytes == 64 * kMiB; }));
-  target_.FinishLookups();
-  EXPECT_OK(result.get());
-}
-
 TEST_F(PrefetchExecutorTest, ABlockThatWaitsForTheWindowIsChargedOnce) {
   LoadExtents("large");
   proxy_.SetFault(FakeServer::MakeStallingFault());

@@ -17,7 +17,6 @@
 #include "base/thread_pool.h"
 #include "base/thread_shortage.h"
 #include "worker/content/memory_budget.h"
-#include "worker/prefetch/fetch_window.h"
 #include "worker/preload/lookup_task.h"
 #include "worker/preload/store_task.h"
 #include "worker/privilege/credentials.h"
@@ -44,9 +43,8 @@ int GetThreadCount(PreloadTaskKind kind) {
 // The pool holds the blocks of both windows. It is a file that is mapped twice, so `ulimit`
 // applies.
 uint64_t GetBufferPoolBytes() {
-  return std::min(
-      {GetShareBytes(kFetchedBlockMemory) + GetFetchWindowBytes(/*has_peer_exchange=*/true),
-       GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
+  return std::min({GetShareBytes(kFetchedBlockMemory) + GetShareBytes(kPrefetchWindowMemory),
+                   GetResourceLimit(RLIMIT_FSIZE), GetResourceLimit(RLIMIT_AS) / 32});
 }
 
 void CloseOtherDescriptors(std::array<int, 4> kept_descriptors) {

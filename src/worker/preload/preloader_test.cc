@@ -72,6 +72,7 @@ class PreloaderTest : public testing::Test {
     executor_->Stop();
     fetcher_->Stop();
     blocks_->Stop();
+    pool_.WaitUntilIdle();  // Its tasks use `catalogs_`, which is destroyed first.
     EXPECT_OK(UnmountFileSystem(mount_point_.path(), state_file_.state().device_number));
     server_.reset();
   }
