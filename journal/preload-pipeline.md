@@ -1,5 +1,7 @@
 # Keeping the preloader ahead of a seen job
 
+> Its `FetchWindow` was removed after [storms on 40 machines](storm-after-publish.md#the-window).
+
 This continues [dense-jobs.md](dense-jobs.md). A seen job of 3 GB in 190,000 files overtook its preloader: a slice spent about 115 ms in three serial
 stages inside a window of 24 MiB. On 40 machines, each worker received a steady 160 MB/s, which is that window divided by that time.
 

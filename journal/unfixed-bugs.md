@@ -13,6 +13,10 @@ Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures
 `01_empty_symlink_target` lacked a Python module. `09_lag_after_recovery` failed because the origin's row of `zenith status` had begun to name the replicas, which is fixed.
 `many_package_job` once mounted the previous revision just after a publish, at a load of 110, and then passed. Its proxy had probably not received the manifest yet.
 
+After the later fixes and the changes for speed, four models found 14 regressions, and a full test run and the storms found three more bugs. The fixes for those have had no second tester.
+At 9a1bbf78, the 102 scripts passed again. Of the 294 earlier ones, 275 passed at once. Nine passed when two stale mounts of a unit test were gone, and `user_empties_page_cache` passed
+on a second run; the cause of its failure was not examined. Eight failures are those of the sweep, including `mount_memory_limit`, and one script lacks its Python module.
+
 ## Losses and wrong answers
 
 | Bug | State |
@@ -39,9 +43,17 @@ after 256 later publishes, which five attempts did not reproduce.
 - A restarted mirror serves no manifest until it reaches the origin or a quorum.
 - `expire --keep-last` refuses more often: after `gc` has expired revisions since a kept, tagged release, and after a publish of the parent that changed only a part of an entry.
 - An image with a 32-digit hexadecimal part in a URL, as Java's download links have, needs `--keep-setting`.
+- A takeover under review keeps the shorter of two manifest lifetimes, even a forged one.
+- The first removal after an origin's start reads every catalog of a large tree.
+- A redacted directory gives `EIO` if an outage begins before the mount has the list of a later purge.
+- An import repeats its commit for each moved purged file: 300 took 21 s instead of 1.2.
 
 ## Seen, and left alone
 
+- The guard misses a symlink to `/mnt/repo/x/v6/share/x` when `x/v6` is removed, as 0.5.0 does. It also skips a catalog that the origin cannot read.
+- While a release inherits its traces, `profile show` calls its predecessor's `EXACT`, `export` stores the provisional entries, and a proxy of 0.5.0 can report the predecessor's push as complete.
+- `zenith reload` and `zenith exec` wait for a frozen cache disk, and so does an unmount if the proxy fails too.
+- A `STARTD.STARTER` in a `LOCAL_CONFIG_DIR` that a local file adds replaces the package's starter.
 - A running mount of 0.5.0 can move the first mount of its cache forward when that is mounted again.
 - `zenith run` prints no warning on a mount that can adopt nothing. Its status and probe show it.
 - A publish that a guard refuses after the upload leaves its content on the servers until `gc`.

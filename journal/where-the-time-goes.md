@@ -1,5 +1,7 @@
 # Where a storm's time goes, at 92560db4
 
+> [storm-after-publish.md](storm-after-publish.md) has the table after the changes that this one led to.
+
 Models made these measurements.
 
 **Method.** `bench/run storm-*` with `--files 190000 --mean-file-size 15600`: each job reads 3 GB and checks every byte. There were 40 workers of 8 cores,

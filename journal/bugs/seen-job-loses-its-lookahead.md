@@ -24,6 +24,8 @@ and had none of the extra lookups of an unordered job.
 Any requested or reported read of such content extends the slow start, still at most once per chunk. So does a miss of such content in the leader's order while the limit is reached, so that a job
 that has passed all chunks can leave that state too. The budget that bounds waste is unchanged.
 
+On the 40 machines, each of five storms without the fix had two or more such jobs. With it, none of the 16 that began 2 s or more after the publish had one.
+
 ## Tests
 
 `SlowStartTest` and `ANewLeaderThatSharesMostFilesKeepsItsOrderedReplay` in src/worker/prefetch/trace/trace_replay_test.cc. Without the fix, five of the latter's seven jobs have about 500 misses, where it allows 99.

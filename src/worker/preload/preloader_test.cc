@@ -380,7 +380,7 @@ TEST_F(PreloaderTest, ListingCreatesEveryInodeWithOneRequestPerPage) {
     files_.merge(MakeFiles(fmt::format("{}/", file_count), file_count));
   Mount(files_);
   // A page has room for 25 entries. One more request finds the end.
-  for (const auto [file_count, max_request_count] : {std::pair(10, 2), {1000, 42}}) {
+  for (const auto& [file_count, max_request_count] : {std::pair(10, 2), {1000, 42}}) {
     const std::string path = std::to_string(file_count);
     const auto directory = std::make_shared<const PrefetchDirectory>(
         PrefetchDirectory{path, static_cast<uint64_t>(file_count)});
