@@ -14,7 +14,7 @@ Of the 291 earlier scripts that were run, 280 passed at fa646f56. Eight failures
 `many_package_job` once mounted the previous revision just after a publish, at a load of 110, and then passed. Its proxy had probably not received the manifest yet.
 
 After the later fixes and the changes for speed, four models found 14 regressions, and a full test run and the storms found three more bugs. The fixes for those have had no second tester.
-At 9a1bbf78, the 102 scripts passed again. Of the 294 earlier ones, 275 passed at once. Nine passed when two stale mounts of a unit test were gone, and `user_empties_page_cache` passed
+At 9a1bbf78, the 102 scripts passed again. Of 286 earlier ones, 267 passed at once. Nine passed when two leftover mounts of other tests were gone, and `user_empties_page_cache` passed
 on a second run; the cause of its failure was not examined. Eight failures are those of the sweep, including `mount_memory_limit`, and one script lacks its Python module.
 
 ## Losses and wrong answers
