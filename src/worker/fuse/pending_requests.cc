@@ -99,7 +99,7 @@ PendingRequests::Admission PendingRequests::DecideAdmission(const fuse_in_header
   const auto backlog = backlogs_.find(header.uid);
   if (backlog == backlogs_.end()) return Admission::kAttempt;
   if (backlog->second.IsFull(requests_.size())) return Admission::kRefuse;
-  return header.opcode == FUSE_READ && backlog->second.MustQueueReads(requests_.size())
+  return header.opcode == FUSE_READ && backlog->second.MustQueueReads(read_count_)
              ? Admission::kQueue
              : Admission::kAttempt;
 }
@@ -123,6 +123,7 @@ PendingRequests::PendingPtr PendingRequests::AddRequest(size_t slot_index, Reque
   const fuse_in_header& header = pending->request.header();
   if (state != State::kQueued) backlogs_[header.uid].AddActiveRequest(header);
   requests_[header.unique] = pending;
+  if (header.opcode == FUSE_READ) ++read_count_;
   SetPendingCountMetric(request_count_ = requests_.size());
   if (std::exchange(is_monitor_idle_, false)) monitor_needed_.notify_one();
   return pending;
@@ -147,7 +148,7 @@ void PendingRequests::QueueRead(size_t slot_index, RequestContext call, uint64_t
   const Request request = pending->request;
   const uint32_t user_id = request.header().uid;
   const std::optional<uint64_t> refused_unique =
-      backlogs_[user_id].AddQueuedRead(request, requests_.size());
+      backlogs_[user_id].AddQueuedRead(request, read_count_);
   const PendingPtr refused = refused_unique ? requests_.at(*refused_unique) : nullptr;
   ActivateReads(user_id);  // Active ones may have ended since the admission.
   lock.unlock();
@@ -156,7 +157,7 @@ void PendingRequests::QueueRead(size_t slot_index, RequestContext call, uint64_t
 
 void PendingRequests::ActivateReads(uint32_t user_id) {
   UserBacklog& backlog = backlogs_[user_id];
-  while (const std::optional<uint64_t> unique = backlog.ActivateRead(requests_.size())) {
+  while (const std::optional<uint64_t> unique = backlog.ActivateRead(read_count_)) {
     const PendingPtr& pending = requests_.at(*unique);
     if (pending->state != State::kQueued) continue;
     pending->state = State::kWaiting;
@@ -247,6 +248,7 @@ void PendingRequests::ReleaseRequest(const PendingPtr& pending) {
     handler_.GetJobLedger().watches().EndWait(pending->watch_id, header.unique, cause);
   }
   requests_.erase(header.unique);
+  if (header.opcode == FUSE_READ) --read_count_;
   backlogs_[header.uid].RemoveRequest(header);
   ActivateReads(header.uid);
   SetPendingCountMetric(request_count_ = requests_.size());

@@ -118,7 +118,8 @@ class PendingRequests {
   Mutex mutex_;
   std::condition_variable monitor_needed_;
   absl::flat_hash_map<uint64_t, PendingPtr> requests_ ABSL_GUARDED_BY(mutex_);  // By `unique`.
-  std::atomic<size_t> request_count_ = 0;  // The size of `requests_`.
+  std::atomic<size_t> request_count_ = 0;          // The size of `requests_`.
+  size_t read_count_ ABSL_GUARDED_BY(mutex_) = 0;  // The READs among `requests_`.
   absl::flat_hash_map<uint32_t, UserBacklog> backlogs_ ABSL_GUARDED_BY(mutex_);  // By user ID.
   bool is_monitor_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;

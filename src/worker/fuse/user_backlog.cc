@@ -4,6 +4,18 @@
 #include <fstream>
 
 namespace zenith {
+namespace {
+
+// Of the free background requests, a user may always have one in this many active.
+constexpr size_t kReserveDivisor = 64;
+
+// Returns what `read_count` READs leave of `quarter_count` quarters of the background requests.
+size_t CountFreeRequests(size_t quarter_count, size_t read_count) {
+  const size_t request_count = UserBacklog::GetMaxActiveReadCount() * quarter_count / 2;
+  return request_count - std::min(read_count, request_count);
+}
+
+}  // namespace
 
 size_t UserBacklog::GetMaxActiveReadCount() {
   static const size_t kCount = [] {
@@ -16,10 +28,12 @@ size_t UserBacklog::GetMaxActiveReadCount() {
   return kCount;
 }
 
-size_t UserBacklog::GetActiveReadLimit(size_t all_users_request_count) const {
-  const size_t other_count =
-      all_users_request_count - std::min(request_count_, all_users_request_count);
-  return GetMaxActiveReadCount() - std::min(other_count / 2, GetMaxActiveReadCount() - 1);
+// An activation does not change the number of READs, so this user's queue does not count.
+bool UserBacklog::CanActivateRead(size_t all_users_read_count) const {
+  const size_t read_count = all_users_read_count - queued_reads_.size();
+  return active_read_count_ <
+         std::max({2 * CountFreeRequests(3, read_count),
+                   CountFreeRequests(4, read_count) / kReserveDivisor, size_t{1}});
 }
 
 void UserBacklog::AddActiveRequest(const fuse_in_header& header) {
@@ -28,11 +42,11 @@ void UserBacklog::AddActiveRequest(const fuse_in_header& header) {
 }
 
 std::optional<uint64_t> UserBacklog::AddQueuedRead(const Request& request,
-                                                   size_t all_users_request_count) {
+                                                   size_t all_users_read_count) {
   const fuse_in_header& header = request.header();
   ++request_count_;
   queued_reads_[header.unique] = header.pid;
-  const bool is_too_long = queued_reads_.size() > GetActiveReadLimit(all_users_request_count) / 4;
+  const bool is_too_long = queued_reads_.size() > CountFreeRequests(3, all_users_read_count);
   if (is_too_long && IsReadAhead(request.GetArgument<fuse_read_in>())) return header.unique;
   // A thread blocks on a synchronous READ, so all of its queued READs but the last are read-ahead.
   // That does not hold for thread ID 0, which all callers outside the PID namespace share.
@@ -49,8 +63,8 @@ void UserBacklog::RemoveRequest(const fuse_in_header& header) {
   if (header.opcode == FUSE_READ && !RemoveQueuedRead(header.unique)) --active_read_count_;
 }
 
-std::optional<uint64_t> UserBacklog::ActivateRead(size_t all_users_request_count) {
-  if (queued_reads_.empty() || MustQueueReads(all_users_request_count)) return std::nullopt;
+std::optional<uint64_t> UserBacklog::ActivateRead(size_t all_users_read_count) {
+  if (queued_reads_.empty() || !CanActivateRead(all_users_read_count)) return std::nullopt;
   const uint64_t unique = queued_reads_.begin()->first;
   RemoveQueuedRead(unique);
   ++active_read_count_;
