@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/file_descriptor.h"
 
@@ -14,6 +15,8 @@ constexpr size_t kCacheLineBytes = 64;
 // Smaller buffers would fragment the pool, and are cheap to copy.
 constexpr size_t kMinPooledBytes = 4096;
 
+std::atomic<uint64_t> response_limit_bytes = UINT64_MAX;
+std::atomic<uint64_t> used_response_bytes = 0;
 Mutex response_pool_mutex;
 std::weak_ptr<BufferPool> response_pool ABSL_GUARDED_BY(response_pool_mutex);
 
@@ -96,8 +99,21 @@ void SetResponseBufferPool(std::weak_ptr<BufferPool> pool) {
 
 std::shared_ptr<char[]> AllocateResponseBuffer(size_t size) {
   const auto pool = size >= kMinPooledBytes ? GetResponseBufferPool() : nullptr;
-  if (std::shared_ptr<char[]> buffer = pool ? pool->Allocate(size) : nullptr) return buffer;
-  return std::make_unique_for_overwrite<char[]>(size);
+  std::shared_ptr<char[]> buffer = pool ? pool->Allocate(size) : nullptr;
+  if (buffer == nullptr) buffer = std::make_unique_for_overwrite<char[]>(size);
+  used_response_bytes += size;
+  char* const bytes = buffer.get();
+  return {bytes, [buffer = std::move(buffer), size](char*) mutable {
+            buffer.reset();
+            used_response_bytes -= size;
+          }};
+}
+
+void SetResponseMemoryLimit(uint64_t limit_bytes) { response_limit_bytes = limit_bytes; }
+
+uint64_t CountFreeResponseBytes() {
+  const uint64_t limit_bytes = response_limit_bytes;
+  return limit_bytes - std::min<uint64_t>(used_response_bytes, limit_bytes);
 }
 
 }  // namespace zenith

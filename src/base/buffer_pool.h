@@ -46,4 +46,9 @@ void SetResponseBufferPool(std::weak_ptr<BufferPool> pool);
 // Returns `size` uninitialized bytes from that pool, or else from the heap. Thread-safe.
 std::shared_ptr<char[]> AllocateResponseBuffer(size_t size);
 
+// Limits the memory of all buffers of AllocateResponseBuffer, whoever holds them. No allocation
+// fails beyond it; downloads wait for CountFreeResponseBytes instead. Both are thread-safe.
+void SetResponseMemoryLimit(uint64_t limit_bytes);
+uint64_t CountFreeResponseBytes();
+
 }  // namespace zenith

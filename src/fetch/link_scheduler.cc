@@ -1,5 +1,6 @@
 #include "fetch/link_scheduler.h"
 
+#include "base/buffer_pool.h"
 #include "http/fetch_protocol.h"
 
 namespace zenith {
@@ -193,8 +194,10 @@ bool LinkScheduler::FitsWindow(const LinkTransfer& transfer, uint64_t window_cou
            estimator_.bytes_per_second() * ToSeconds(lead_time);
   }
   const size_t min_count = IsDemand(transfer) ? kMinDemandTransfers : kMinSpeculativeTransfers;
+  // Suspending a transfer would not free its buffer, so memory only keeps transfers from starting.
+  const uint64_t free_bytes = window_count == 1 ? CountFreeResponseBytes() : UINT64_MAX;
   return load.transfer_count < window_count * min_count ||
-         load.outstanding_bytes < window_count * estimator_.GetWindowBytes();
+         load.outstanding_bytes < window_count * std::min(estimator_.GetWindowBytes(), free_bytes);
 }
 
 void LinkScheduler::AddLoad(const LinkTransfer& transfer, MonotonicTime now) {

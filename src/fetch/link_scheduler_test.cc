@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 
+#include "base/buffer_pool.h"
 #include "http/testing/test_server.h"
 
 namespace zenith {
@@ -88,6 +89,7 @@ class FakeTransfer final : public LinkTransfer, public HttpCall {
   void Resume() override {}
   bool CheckPacketLoss() override { return false; }
   void LimitReceiveRate(double /*bytes_per_second*/) override {}
+  void SetBodySize(uint64_t size_bytes) { progress_.body_size = size_bytes; }
 
  private:
   const std::string name_;
@@ -139,6 +141,24 @@ TEST_F(LinkSchedulerTest, StartsByPriorityAndLetsWorkersTakeTurns) {
     events = RunOnLoop([&] { scheduler.Remove(GetTransfer(events.back())); });
   }
   EXPECT_THAT(events, ElementsAre("a1", "a2", "b1", "a3", "b2", "a4", "hint", "background"));
+}
+
+TEST_F(LinkSchedulerTest, FewTransfersRunWhileResponsesUseAllTheirMemory) {
+  SetResponseMemoryLimit(64 * kMiB);
+  std::shared_ptr<char[]> unconsumed_responses = AllocateResponseBuffer(64 * kMiB);
+  LinkScheduler& scheduler = scheduler_.emplace(*http_, 16 * kMiB, 64);
+  RunOnLoop([&] {
+    const auto add_transfer = [&](const std::string& name) {
+      GetTransfer(name).SetBodySize(kPackBytes);
+      scheduler.Add(GetTransfer(name), FetchPriority::kDemand, 0, kPackBytes);
+    };
+    for (const char* name : {"a", "b", "c", "d", "e"}) add_transfer(name);
+    EXPECT_EQ(events_.size(), 4);
+    unconsumed_responses.reset();
+    add_transfer("f");
+    EXPECT_EQ(events_.size(), 6);
+  });
+  SetResponseMemoryLimit(UINT64_MAX);
 }
 
 TEST_F(LinkSchedulerTest, DemandSuspendsSpeculationOnASlowLink) {
