@@ -105,6 +105,18 @@ def test_a_worker_has_a_corrupt_range_replaced(cluster, wan):
     assert proxy.get_metric(REJECTED_PACKS) == 0
 
 
+def test_a_corrupt_range_stays_with_the_intact_ones_until_the_pack_arrives(cluster, wan):
+    marker = get_marker("lib/5")
+    wan.rewrite = lambda path, status, body: (status, body.replace(marker, marker[::-1]))
+    proxy = start_proxy_and_push(cluster, wan)
+    wait_until(lambda: list_copies(proxy.directory, marker[::-1]), "the corrupt range on disk")
+    mount = cluster.start_mount("--no-prefetch", "--no-trace-reports", sources=[wan])
+    with pytest.raises(OSError):
+        (mount.path / "app/v1/lib/5").read_bytes()
+    cluster.origin.stop()
+    assert (mount.path / "app/v1/lib/1").read_bytes() == CONTENTS["lib/1"]
+
+
 def test_a_replay_hints_the_read_ahead_around_a_traced_page(cluster):
     library = random.Random(0).randbytes(24 << 20)
     page_offset = 21 << 20

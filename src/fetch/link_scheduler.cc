@@ -57,15 +57,15 @@ bool LinkScheduler::Promote(LinkTransfer& transfer, FetchPriority priority, uint
 }
 
 void LinkScheduler::Remove(LinkTransfer& transfer) {
-  const LinkTransfer::State state = std::exchange(transfer.state_, LinkTransfer::State::kRemoved);
-  if (state == LinkTransfer::State::kQueued) {
-    GetQueue(transfer).Erase(transfer.queue_position_);
-    --queued_count_;
-  } else if (state == LinkTransfer::State::kActive) {
+  if (transfer.state_ == LinkTransfer::State::kActive) {
     MeasureTransfer(transfer, GetMonotonicTime());
     std::erase(active_transfers_, &transfer);
     deferred_update_.RunAfter({});
+  } else if (transfer.state_ != LinkTransfer::State::kRemoved) {
+    GetQueue(transfer).Erase(transfer.queue_position_);
+    --queued_count_;
   }
+  transfer.state_ = LinkTransfer::State::kRemoved;
 }
 
 Duration LinkScheduler::GetMaxConnectionPause() const {
@@ -73,13 +73,18 @@ Duration LinkScheduler::GetMaxConnectionPause() const {
 }
 
 FairQueue<LinkTransfer*>& LinkScheduler::GetQueue(const LinkTransfer& transfer) {
-  return size_classes_[transfer.is_large_].queues[static_cast<size_t>(transfer.priority_)];
+  SizeClass& size_class = size_classes_[transfer.is_large_];
+  return transfer.state_ == LinkTransfer::State::kDisplaced && IsDemand(transfer)
+             ? size_class.displaced_demand
+             : size_class.queues[static_cast<size_t>(transfer.priority_)];
 }
 
 void LinkScheduler::Update() {
   const MonotonicTime now = GetMonotonicTime();
   MeasureTransfers(now);
   SuspendExcessTransfers(now);
+  for (SizeClass& size_class : size_classes_)
+    StartQueuedTransfers(size_class.displaced_demand, now);
   for (size_t priority = 0; priority < kPriorityCount; ++priority) {
     for (SizeClass& size_class : size_classes_)
       StartQueuedTransfers(size_class.queues[priority], now);
@@ -150,9 +155,7 @@ void LinkScheduler::SuspendExcessTransfers(MonotonicTime now) {
         return false;
       }
       if (is_preempted) preemption_time_ = now;
-      transfer->state_ = LinkTransfer::State::kQueued;
-      transfer->queue_position_ = GetQueue(*transfer).PushFront(transfer);
-      ++queued_count_;
+      RequeueTransfer(*transfer, LinkTransfer::State::kQueued);
       transfer->SetSuspended(true);
       return true;
     });
@@ -163,8 +166,10 @@ void LinkScheduler::StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, Monoto
   while (!queue.empty()) {
     LinkTransfer& transfer = *queue.front();
     const size_t reserved_count = IsDemand(transfer) ? 0 : max_active_transfers_ / 4;
-    if (active_transfers_.size() + reserved_count >= max_active_transfers_ ||
-        !FitsWindow(transfer, 1) || (!IsDemand(transfer) && IsSpeculationBlocked(now))) {
+    if (!FitsWindow(transfer, 1) || (!IsDemand(transfer) && IsSpeculationBlocked(now))) return;
+    const bool may_displace = IsDemand(transfer) && transfer.state_ == LinkTransfer::State::kQueued;
+    if (active_transfers_.size() + reserved_count >= max_active_transfers_ &&
+        !(may_displace && DisplaceStalledTransfer())) {
       return;
     }
     if (const MonotonicTime start_time =
@@ -181,6 +186,24 @@ void LinkScheduler::StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, Monoto
     AddLoad(transfer, now);
     std::exchange(transfer.has_started_, true) ? transfer.SetSuspended(false) : transfer.Start();
   }
+}
+
+// The older half keep their slots, so a server whose first byte is late still gets time to answer.
+bool LinkScheduler::DisplaceStalledTransfer() {
+  for (size_t count = active_transfers_.size(); count > max_active_transfers_ / 2; --count) {
+    LinkTransfer& transfer = *active_transfers_[count - 1];
+    if (!transfer.SuspendIfStalled()) continue;
+    std::erase(active_transfers_, &transfer);
+    RequeueTransfer(transfer, LinkTransfer::State::kDisplaced);
+    return true;
+  }
+  return false;
+}
+
+void LinkScheduler::RequeueTransfer(LinkTransfer& transfer, LinkTransfer::State state) {
+  transfer.state_ = state;
+  transfer.queue_position_ = GetQueue(transfer).PushFront(&transfer);
+  ++queued_count_;
 }
 
 bool LinkScheduler::FitsWindow(const LinkTransfer& transfer, uint64_t window_count) const {

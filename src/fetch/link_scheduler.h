@@ -24,6 +24,8 @@ class LinkTransfer {
   virtual MonotonicTime GetEarliestStartTime() const { return {}; }
   virtual void Start() = 0;
   virtual void SetSuspended(bool is_suspended) = 0;
+  // Suspends the transfer and returns true if it only waits for a server that makes no progress.
+  virtual bool SuspendIfStalled() { return false; }
   // Returns the request that has come furthest, or null if none is in flight.
   virtual HttpCall* GetLeadingCall() const = 0;
 
@@ -31,7 +33,7 @@ class LinkTransfer {
 
  private:
   friend class LinkScheduler;
-  enum class State { kRemoved, kQueued, kActive };
+  enum class State { kRemoved, kQueued, kDisplaced, kActive };
 
   State state_ = State::kRemoved;
   FetchPriority priority_ = FetchPriority::kDemand;
@@ -48,6 +50,7 @@ class LinkTransfer {
 
 // Starts transfers by priority, and within a priority fairly among flows, while their outstanding
 // bytes fit a window that follows the link's rate. On a slow link, demand suspends speculation.
+// At `max_active_transfers`, demand displaces a stalled transfer, or else waits.
 // For use on the HTTP client's thread only.
 class LinkScheduler {
  public:
@@ -79,6 +82,7 @@ class LinkScheduler {
   // The transfers of one size class.
   struct SizeClass {
     std::array<FairQueue<LinkTransfer*>, kPriorityCount> queues;
+    FairQueue<LinkTransfer*> displaced_demand;  // Resumes in free slots, and displaces nothing.
     Load demand_load;
     Load total_load;
   };
@@ -89,6 +93,8 @@ class LinkScheduler {
   void MeasureTransfer(LinkTransfer& transfer, MonotonicTime now);
   void SuspendExcessTransfers(MonotonicTime now);
   void StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, MonotonicTime now);
+  bool DisplaceStalledTransfer();
+  void RequeueTransfer(LinkTransfer& transfer, LinkTransfer::State state);
   void ControlCongestion(MonotonicTime now);
   bool FitsWindow(const LinkTransfer& transfer, uint64_t window_count) const;
   void AddLoad(const LinkTransfer& transfer, MonotonicTime now);

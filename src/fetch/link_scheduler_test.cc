@@ -69,7 +69,7 @@ TEST_F(LinkEstimatorTest, OnlyLossSetsOrLowersTheRateLimit) {
   EXPECT_GT(estimator_.GetRateLimit(now_), 1.5e6);
 }
 
-// Receives a steady 100 KB/s while it runs.
+// Receives a steady 100 KB/s while it runs, unless its name starts with "stalled".
 class FakeTransfer final : public LinkTransfer, public HttpCall {
  public:
   FakeTransfer(std::string name, std::vector<std::string>& events)
@@ -79,7 +79,11 @@ class FakeTransfer final : public LinkTransfer, public HttpCall {
   void SetSuspended(bool is_suspended) override {
     events_.push_back((is_suspended ? "suspend " : "resume ") + name_);
   }
-  HttpCall* GetLeadingCall() const override { return call_; }
+  bool SuspendIfStalled() override {
+    if (IsStalled()) SetSuspended(true);
+    return IsStalled();
+  }
+  HttpCall* GetLeadingCall() const override { return IsStalled() ? nullptr : call_; }
   const HttpProgress& GetProgress() const override {
     progress_.body_bytes = (GetMonotonicTime() - creation_time_) / 10us;
     return progress_;
@@ -92,6 +96,8 @@ class FakeTransfer final : public LinkTransfer, public HttpCall {
   void SetBodySize(uint64_t size_bytes) { progress_.body_size = size_bytes; }
 
  private:
+  bool IsStalled() const { return name_.starts_with("stalled"); }
+
   const std::string name_;
   std::vector<std::string>& events_;
   HttpCall* const call_ = this;
@@ -170,6 +176,21 @@ TEST_F(LinkSchedulerTest, DemandSuspendsSpeculationOnASlowLink) {
   RunOnLoop([&] { scheduler.Remove(GetTransfer("miss")); });
   ASSERT_TRUE(WaitUntil([&] { return RunOnLoop([] {}).size() == 4; }));
   EXPECT_THAT(RunOnLoop([] {}), ElementsAre("hint", "suspend hint", "miss", "resume hint"));
+}
+
+TEST_F(LinkSchedulerTest, DemandDisplacesTheNewerHalfOfStalledTransfers) {
+  LinkScheduler& scheduler = CreateScheduler(2);
+  RunOnLoop([&] {
+    for (const char* name : {"stalled1", "stalled2", "hit1", "hit2"})
+      scheduler.Add(GetTransfer(name), FetchPriority::kDemand, 0, kPackBytes);
+  });
+  EXPECT_THAT(RunOnLoop([] {}), ElementsAre("stalled1", "stalled2", "suspend stalled2", "hit1"));
+  RunOnLoop([&] {
+    events_.clear();
+    for (const char* name : {"hit2", "hit1"}) scheduler.Remove(GetTransfer(name));
+  });
+  ASSERT_TRUE(WaitUntil([&] { return !RunOnLoop([] {}).empty(); }));
+  EXPECT_THAT(RunOnLoop([] {}), ElementsAre("resume stalled2"));
 }
 
 }  // namespace

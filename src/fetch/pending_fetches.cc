@@ -76,6 +76,7 @@ class PendingFetches::Transfer final : public LinkTransfer,
     owner_.proxy_monitor_.ProbeFailedProxies();
   }
   void SetSuspended(bool is_suspended) override { policy_.SetSuspended(is_suspended); }
+  bool SuspendIfStalled() override { return policy_.SuspendIfStalled(); }
   HttpCall* GetLeadingCall() const override { return policy_.GetLeadingCall(); }
 
   std::shared_ptr<HttpCall> StartRequest(const AttemptPointer& attempt,

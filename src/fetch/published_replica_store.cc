@@ -82,27 +82,37 @@ void PublishedReplicaStore::Load() {
 }
 
 void PublishedReplicaStore::OfferManifest(const VerifiedManifest& verified) {
+  const std::function<Status()> write = OfferManifestAndPrepareWrite(verified);
+  if (write == nullptr) return;
+  const Status status = write();
+  needs_write_ = !status.ok();
+  if (needs_write_) LogWarning("cannot record the published replicas: {}", status);
+}
+
+std::function<Status()> PublishedReplicaStore::OfferManifestAndPrepareWrite(
+    const VerifiedManifest& verified) {
   if (!manifest_ || manifest_->manifest.key_list != verified.manifest.key_list) {
     manifest_ = verified;
     OfferKeyList(verified.key_list_chain.front());
     needs_write_ = replicas_.serial > 0;
   }
-  if (!needs_write_) return;
-  const Status status = WriteFiles(verified);
-  needs_write_ = !status.ok();
-  if (needs_write_) LogWarning("cannot record the published replicas: {}", status);
+  if (!std::exchange(needs_write_, false)) return nullptr;
+  return [this, content = EncodeFile(verified)] { return WriteFiles(content); };
 }
 
-// A mount daemon may not rename files. So two copies are overwritten in turn, and a crash can
-// corrupt only one.
-Status PublishedReplicaStore::WriteFiles(const VerifiedManifest& verified) {
+std::string PublishedReplicaStore::EncodeFile(const VerifiedManifest& verified) const {
   ByteWriter writer;
   writer.WriteString(EncodeTrustRecord(verified));
   writer.WriteString(key_list_);
   const std::string removed_urls = fmt::format("{}", fmt::join(replicas_.removed_urls, "\n"));
   writer.WriteString(removed_urls);
   writer.WriteString(ComputeHash(removed_urls).ToHex());
-  const std::string content = writer.TakeBytes();
+  return writer.TakeBytes();
+}
+
+// A mount daemon may not rename files. So two copies are overwritten in turn, and a crash can
+// corrupt only one.
+Status PublishedReplicaStore::WriteFiles(const std::string& content) const {
   ZENITH_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
   for (const int copy_index : {0, 1}) {
     const std::string path = fmt::format(

@@ -1,6 +1,7 @@
 // The newest published replicas that a worker, proxy or mirror has accepted.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,10 @@ class PublishedReplicaStore {
   // write has failed, which is logged.
   void OfferManifest(const VerifiedManifest& verified);
 
+  // Like OfferManifest, but leaves the I/O to the caller. Returns the write, which may run on any
+  // thread while this store exists, or null if none is needed.
+  std::function<Status()> OfferManifestAndPrepareWrite(const VerifiedManifest& verified);
+
   // The URLs are normalized.
   const PublishedReplicas& replicas() const { return replicas_; }
   // A manifest with the latest key list, or null.
@@ -37,7 +42,8 @@ class PublishedReplicaStore {
  private:
   // `earlier_urls` count as removed unless the list publishes them.
   void OfferKeyList(std::string_view bytes, const std::vector<std::string>& earlier_urls = {});
-  Status WriteFiles(const VerifiedManifest& verified);
+  std::string EncodeFile(const VerifiedManifest& verified) const;
+  Status WriteFiles(const std::string& content) const;
 
   FileSystem& file_system_;
   const std::string directory_;

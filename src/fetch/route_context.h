@@ -50,8 +50,12 @@ class RouteContext {
   }
   void ClearFailedRequest(int proxy) { failed_requests_.erase(proxy); }
 
-  // Call when a proxy reports progress of its upstream.
+  // Call when a proxy reports progress of its upstream, or a source delivers after a delay.
   void RecordUpstreamProgress(MonotonicTime time) { upstream_progress_time_ = time; }
+  MonotonicTime upstream_progress_time() const { return upstream_progress_time_; }
+  // Call for each report of a proxy, also without progress.
+  void RecordProxyReport(MonotonicTime time) { proxy_report_time_ = time; }
+  MonotonicTime proxy_report_time() const { return proxy_report_time_; }
   // A queued transfer advances with those ahead of it. If there are none, it waits for no source.
   MonotonicTime GetQueueProgressTime(MonotonicTime now) const {
     const LinkState link = GetLinkState();
@@ -89,6 +93,7 @@ class RouteContext {
   const uint64_t worker_id_ = random_();
   std::map<int, TransferRequest> failed_requests_;  // By proxy.
   MonotonicTime upstream_progress_time_;
+  MonotonicTime proxy_report_time_;
   MonotonicTime outage_start_time_;
   MonotonicTime outage_end_time_;
   ComparisonBudget budget_;

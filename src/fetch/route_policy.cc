@@ -19,6 +19,7 @@ double RouteAttempt::GetBytesPerSecond(MonotonicTime now) const {
 }
 
 void RoutePolicy::Start() {
+  has_started_ = true;
   SetSuspended(false);
   StartRound();
 }
@@ -27,12 +28,28 @@ void RoutePolicy::SetSuspended(bool is_suspended) {
   const MonotonicTime now = context_.GetTime();
   past_progress_time_ = GetProgressTime(now);
   is_running_ = !is_suspended;
+  is_displaced_ = false;
   comparison_.reset();
   stall_time_.reset();
   for (const AttemptPointer& attempt : attempts_) {
     is_suspended ? attempt->call->Suspend() : attempt->call->Resume();
     attempt->start_time = now;
   }
+}
+
+bool RoutePolicy::SuspendIfStalled() {
+  const MonotonicTime now = context_.GetTime();
+  const auto is_waiting = [&](const AttemptPointer& attempt) {
+    const bool is_held = attempt->report_time >= attempt->start_time &&
+                         attempt->upstream_bytes_per_second == 0 &&
+                         now - std::max(attempt->start_time, attempt->GetProgressTime(now)) >=
+                             kProgressReportInterval;
+    return is_held || (attempt->is_stalled && IsStalled(*attempt, now));
+  };
+  if (!std::ranges::all_of(attempts_, is_waiting)) return false;
+  SetSuspended(true);
+  is_displaced_ = true;
+  return true;
 }
 
 void RoutePolicy::PromoteToDemand() {
@@ -77,10 +94,17 @@ bool RoutePolicy::StartNextAttempt(std::span<const int> proxies, std::span<const
 }
 
 void RoutePolicy::StartAttempt(Route route) {
+  CacheBypass cache_bypass = request_.cache_bypass;
+  if (const auto found = proxy_cache_bypasses_.find(route.proxy);
+      found != proxy_cache_bypasses_.end()) {
+    cache_bypass = std::max(cache_bypass, found->second);
+  }
+  const CacheBypass common_bypass = std::exchange(request_.cache_bypass, cache_bypass);
   HttpClientRequest request = MakeHttpRequest(selector_, route, request_);
+  request_.cache_bypass = common_bypass;
   const auto attempt = std::make_shared<RouteAttempt>(
       RouteAttempt{.route = route,
-                   .cache_bypass = request_.cache_bypass,
+                   .cache_bypass = cache_bypass,
                    .is_range = request.range.has_value(),
                    .may_spread = request.headers.Contains(kMaySpreadHeader),
                    .start_time = context_.GetTime() + request_.server_wait});

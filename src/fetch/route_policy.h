@@ -57,6 +57,9 @@ class RoutePolicy {
   // Until Start, the transfer is queued.
   void Start();
   void SetSuspended(bool is_suspended);
+  // Suspends the transfer and returns true if no source is sending or fetching its bytes. Its
+  // timeout keeps running.
+  bool SuspendIfStalled();
   // Until then, the transfer is speculative.
   void PromoteToDemand();
   // Cancels every attempt.
@@ -107,7 +110,12 @@ class RoutePolicy {
   void HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now);
   void BypassTruncatedCopy(const RouteAttempt& attempt);
   void StartHedge(std::span<const int> proxies, std::span<const int> replicas);
-  // If all attempts have stalled, replaces the oldest by one to a replica that has had none.
+  bool HasUnresponsiveProxy(const RouteAttempt& attempt, MonotonicTime now) const;
+  std::set<int> ListUnresponsiveProxies() const;
+  bool IsAtAttemptLimit() const;
+  // Reaches the proxies and replicas that the limit on attempts would hide behind stalled ones.
+  void HedgeAtUnaskedSources(MonotonicTime now);
+  bool HedgeAtUnaskedProxies(bool includes_direct);
   void HedgeAtUnaskedReplica();
   // Ignores the limit on concurrent attempts. Returns false if no route is left.
   bool StartUnlimitedHedge(std::span<const int> proxies, std::span<const int> replicas);
@@ -134,11 +142,16 @@ class RoutePolicy {
   // When this stalled transfer began to ask every primary proxy. Used only with backup proxies.
   std::optional<MonotonicTime> stall_time_;
   bool is_demand_ = false;
-  MonotonicTime demand_time_;         // When `is_demand_` was set.
-  bool is_running_ = false;           // Neither queued nor suspended.
+  MonotonicTime demand_time_;  // When `is_demand_` was set.
+  bool is_running_ = false;    // Neither queued nor suspended.
+  bool has_started_ = false;
+  bool is_displaced_ = false;         // Suspended by SuspendIfStalled.
+  MonotonicTime earliest_timeout_;    // See HasTimedOut.
   MonotonicTime past_progress_time_;  // Of the queue, or of attempts that have failed.
   size_t failed_progress_count_ = 0;
   std::map<int, uint64_t> truncated_sizes_;  // By proxy, the bytes after which a body last ended.
+  // By Zenith proxy that has sent a corrupt object. The other proxies' copies may be intact.
+  std::map<int, CacheBypass> proxy_cache_bypasses_;
   std::set<int> asked_replicas_;
   std::set<int> asked_proxies_;
   uint64_t max_failed_body_bytes_ = 0;  // The most that a failed attempt had received.

@@ -17,8 +17,8 @@ constexpr int kTimeoutsPerOverdueBody = 4;
 
 void RoutePolicy::HandleTimer() {
   const MonotonicTime now = context_.GetTime();
-  if (next_round_time_ && now >= *next_round_time_) StartRound();
   if (!is_running_) return;
+  if (next_round_time_ && now >= *next_round_time_) StartRound();
   for (const AttemptPointer& attempt : attempts_) {
     const bool was_stalled = std::exchange(attempt->is_stalled, IsStalled(*attempt, now));
     // If `attempt` had only paused, its hedges would download the object again over the same link.
@@ -34,7 +34,7 @@ void RoutePolicy::HandleTimer() {
     }
     if (!attempt->is_hedged && !attempt->is_verifying) HedgeIfNeeded(*attempt, now);
   }
-  if (request_.IsObject()) HedgeAtUnaskedReplica();
+  HedgeAtUnaskedSources(now);
   if (selector_.HasBackupProxies()) HedgeAtBackupProxyIfDue(now);
   if (comparison_ && now >= comparison_->end_time) EndComparison(comparison_->route, now);
 }
@@ -87,25 +87,82 @@ void RoutePolicy::HedgeIfNeeded(RouteAttempt& attempt, MonotonicTime now) {
   if (!attempt.is_stalled) return CompareIfSlow(attempt, now);
   attempt.is_hedged = true;
   BypassTruncatedCopy(attempt);
-  StartHedge({&attempt.route.proxy, 1}, planner_.RankReplicas());
-  StartHedge(planner_.RankProxies(), {&attempt.route.replica, 1});
+  const std::set<int> unresponsive_proxies = ListUnresponsiveProxies();
+  if (!unresponsive_proxies.contains(attempt.route.proxy))
+    StartHedge({&attempt.route.proxy, 1}, planner_.RankReplicas());
+  std::vector<int> proxies = planner_.RankProxies();
+  std::erase_if(proxies, [&](int proxy) { return unresponsive_proxies.contains(proxy); });
+  StartHedge(proxies, {&attempt.route.replica, 1});
+}
+
+// A Zenith proxy that works sends reports while it waits for a replica.
+bool RoutePolicy::HasUnresponsiveProxy(const RouteAttempt& attempt, MonotonicTime now) const {
+  return attempt.is_stalled && request_.IsObject() && now - attempt.report_time >= kStallTime &&
+         selector_.IsZenithProxy(attempt.route.proxy);
+}
+
+std::set<int> RoutePolicy::ListUnresponsiveProxies() const {
+  std::set<int> proxies;
+  for (const AttemptPointer& attempt : attempts_) {
+    if (HasUnresponsiveProxy(*attempt, context_.GetTime())) proxies.insert(attempt->route.proxy);
+  }
+  return proxies;
+}
+
+// An attempt at an unresponsive proxy does not count. Such a proxy gets no further hedges, so the
+// number of sources bounds those attempts.
+bool RoutePolicy::IsAtAttemptLimit() const {
+  const size_t attempt_count = std::ranges::count_if(attempts_, [&](const AttemptPointer& attempt) {
+    return !HasUnresponsiveProxy(*attempt, context_.GetTime());
+  });
+  return attempt_count >= (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts);
 }
 
 void RoutePolicy::StartHedge(std::span<const int> proxies, std::span<const int> replicas) {
-  if (attempts_.size() < (is_demand_ ? kMaxDemandAttempts : kMaxSpeculativeAttempts))
-    StartUnlimitedHedge(proxies, replicas);
+  if (!IsAtAttemptLimit()) StartUnlimitedHedge(proxies, replicas);
 }
 
+// Asks all remaining proxies at once, so that the time to reach one that works is independent of
+// their number. An object may cost each of them a WAN fetch, so one failed proxy is not enough.
+void RoutePolicy::HedgeAtUnaskedSources(MonotonicTime now) {
+  if (std::ranges::none_of(attempts_, &RouteAttempt::is_stalled)) return;
+  const bool are_all_stalled = std::ranges::all_of(attempts_, &RouteAttempt::is_stalled);
+  const bool needs_all_proxies =
+      are_all_stalled || !request_.IsObject() ||
+      (ListUnresponsiveProxies().size() >= 2 && now - GetProgressTime(now) >= kStallTime);
+  if (is_demand_ && needs_all_proxies && HedgeAtUnaskedProxies(/*includes_direct=*/false)) return;
+  if (!are_all_stalled || (is_demand_ && HedgeAtUnaskedProxies(/*includes_direct=*/true))) return;
+  if (request_.IsObject()) HedgeAtUnaskedReplica();
+}
+
+bool RoutePolicy::HedgeAtUnaskedProxies(bool includes_direct) {
+  // With the same replica, a success shows that the stalled proxies are at fault.
+  const std::array replica{attempts_.front()->route.replica};
+  bool has_started_attempt = false;
+  for (const int proxy : planner_.RankProxies()) {
+    if (asked_proxies_.contains(proxy) || selector_.IsBackupProxy(proxy)) continue;
+    if (proxy != kDirect || includes_direct)
+      has_started_attempt |= StartUnlimitedHedge({&proxy, 1}, replica);
+  }
+  return has_started_attempt;
+}
+
+// At the limit, the new attempt replaces the oldest.
 void RoutePolicy::HedgeAtUnaskedReplica() {
-  if (attempts_.empty() || !std::ranges::all_of(attempts_, &RouteAttempt::is_stalled)) return;
   std::vector<int> replicas = planner_.RankReplicas();
   std::erase_if(replicas, [&](int replica) { return asked_replicas_.contains(replica); });
   if (replicas.empty()) return;
-  const AttemptPointer oldest = attempts_.front();
-  planner_.AddSuspectRoute(oldest->route, MakeStallError(oldest->route));
-  past_progress_time_ = GetProgressTime(context_.GetTime());
-  RemoveAttempt(oldest);
-  StartUnlimitedHedge(planner_.RankProxies(), replicas);
+  std::vector<int> proxies = planner_.RankProxies();
+  const std::set<int> unresponsive_proxies = ListUnresponsiveProxies();
+  std::stable_partition(proxies.begin(), proxies.end(),
+                        [&](int proxy) { return !unresponsive_proxies.contains(proxy); });
+  if (IsAtAttemptLimit()) {
+    const AttemptPointer oldest = attempts_.front();
+    planner_.AddSuspectRoute(oldest->route, MakeStallError(oldest->route));
+    past_progress_time_ = GetProgressTime(context_.GetTime());
+    RemoveAttempt(oldest);
+  }
+  StartUnlimitedHedge(proxies, replicas);
 }
 
 bool RoutePolicy::StartUnlimitedHedge(std::span<const int> proxies, std::span<const int> replicas) {

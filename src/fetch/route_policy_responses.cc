@@ -22,7 +22,10 @@ bool HasTimedOutInNginx(const RouteAttempt& attempt, const HttpClientResponse& r
 
 void RoutePolicy::HandleProgressReport(RouteAttempt& attempt, const HttpHeaders& headers) {
   if (!request_.IsObject() || attempt.route.proxy == kDirect) return;
+  // The hedge at another replica was omitted while the proxy did not respond.
+  if (HasUnresponsiveProxy(attempt, context_.GetTime())) attempt.is_hedged = false;
   attempt.report_time = context_.GetTime();
+  context_.RecordProxyReport(attempt.report_time);
   attempt.upstream_bytes_per_second = headers.GetNumber(kUpstreamRateHeader).value_or(0);
   if (attempt.upstream_bytes_per_second > 0) {
     attempt.upstream_progress_time = attempt.report_time;
@@ -167,8 +170,10 @@ void RoutePolicy::HandleInvalidBody(const AttemptPointer& attempt, const Status&
   const Status error = MakeRouteError(route, cause);
   context_.counters().verification_failures.Add();
   FailAttempt(attempt, error);
-  request_.cache_bypass =
-      std::max(request_.cache_bypass, EscalateCacheBypass(attempt->cache_bypass));
+  CacheBypass& cache_bypass = request_.IsObject() && selector_.IsZenithProxy(route.proxy)
+                                  ? proxy_cache_bypasses_[route.proxy]
+                                  : request_.cache_bypass;
+  cache_bypass = std::max(cache_bypass, EscalateCacheBypass(attempt->cache_bypass));
   // A Zenith proxy verifies what it serves. Any other may just pass on the replica's bytes.
   if (attempt->cache_bypass != CacheBypass::kNone && selector_.IsZenithProxy(route.proxy)) {
     if (request_.IsObject()) context_.SetFailedRequest(route.proxy, request_);
@@ -189,7 +194,11 @@ void RoutePolicy::HandleSuccess(const RouteAttempt& attempt, const HttpClientRes
   const std::optional<int> upstream =
       selector_.FindReplica(response.headers.Get(kUpstreamHeader).value_or(""));
   if (upstream && selector_.IsZenithProxy(route.proxy)) route.replica = *upstream;
-  if (request_.IsObject()) context_.EndOutage();
+  if (request_.IsObject()) {
+    const MonotonicTime now = context_.GetTime();
+    context_.EndOutage();
+    if (now - attempt.start_time >= kProgressReportInterval) context_.RecordUpstreamProgress(now);
+  }
   for (const AttemptPointer& other : attempts_) {
     const bool has_lost_to_backup =
         selector_.IsBackupProxy(route.proxy) && !selector_.IsBackupProxy(other->route.proxy);

@@ -603,5 +603,102 @@ TEST_F(RouteRetryTest, AnAbsentObjectFailsWithoutWaitingForARemovedReplica) {
   EXPECT_THAT(error_, HasError(StatusCode::kNotFound, "replica1"));
 }
 
+class RouteLargeSiteTest : public RoutePolicyFixture {
+ protected:
+  static constexpr int kProxyCount = 20;
+
+  RouteLargeSiteTest() : RoutePolicyFixture({}, kProxyCount, 3, /*allow_direct=*/true) {}
+
+  void SetProxyKinds(bool is_zenith_proxy) {
+    for (int proxy = 0; proxy < kProxyCount; ++proxy)
+      selector_.ReportProxyKind(proxy, is_zenith_proxy);
+  }
+
+  std::set<int> ListAskedProxies() const {
+    std::set<int> proxies;
+    for (const Route& route : ListStartedRoutes()) proxies.insert(route.proxy);
+    return proxies;
+  }
+};
+
+TEST_F(RouteLargeSiteTest, AsksAllProxiesOnceTwoAreUnresponsiveAndThenAReplica) {
+  SetProxyKinds(true);
+  StartTransfer();
+  AdvanceTime(kStallTime);
+  EXPECT_EQ(attempts_.size(), 2);
+  AdvanceTime(kStallTime);
+  EXPECT_EQ(ListAskedProxies().size(), kProxyCount);
+  EXPECT_FALSE(ListAskedProxies().contains(kDirect));
+  AdvanceTime(kStallTime);
+  EXPECT_TRUE(ListAskedProxies().contains(kDirect));
+  AdvanceTime(kTimeout);
+  EXPECT_LE(attempts_.size(), kProxyCount + fetch_tuning::kMaxDemandAttempts);
+}
+
+TEST_F(RouteLargeSiteTest, StalledAttemptsAtOtherCachesHideNoSource) {
+  SetProxyKinds(false);
+  StartTransfer();
+  AdvanceTime(kTimeout / 2);
+  EXPECT_EQ(ListAskedProxies().size(), kProxyCount + 1);
+  EXPECT_LE(attempts_.size(), kProxyCount + fetch_tuning::kMaxDemandAttempts);
+}
+
+TEST_F(RouteLargeSiteTest, AsksEveryReplicaThroughTheOnlyProxyThatResponds) {
+  SetProxyKinds(true);
+  StartTransfer();
+  AdvanceTime(2 * kStallTime);
+  const int proxy = attempts_.back()->route.proxy;
+  AdvanceTime(kTimeout / 2, [&] {
+    for (size_t index = 0; index < attempts_.size(); ++index) {
+      if (attempts_[index]->route.proxy == proxy) ReportProgress(index, 0);
+    }
+  });
+  EXPECT_EQ(std::ranges::count(ListStartedRoutes(), proxy, &Route::proxy), 3);
+}
+
+TEST_F(RouteLargeSiteTest, AStalledLongPollIsRepeatedAtAllProxies) {
+  SetProxyKinds(true);
+  StartTransfer({.kind = TransferKind::kManifest, .only_replica = 0, .server_wait = 5s});
+  AdvanceTime(5s + kStallTime);
+  EXPECT_EQ(ListAskedProxies().size(), kProxyCount);
+}
+
+TEST_F(RouteRetryTest, OnlyTheZenithProxyThatSentCorruptDataIsBypassed) {
+  for (const int proxy : {0, 1}) selector_.ReportProxyKind(proxy, true);
+  StartTransfer();
+  const AttemptPointer attempt = attempts_.front();
+  HttpClientResponse response{.status = 200};
+  response.headers.Add(kProxyHeader, "1");
+  response.headers.Add("Connection", kProxyHeader);
+  ASSERT_TRUE(policy_->HandleResponse(attempt, response));
+  policy_->HandleInvalidBody(attempt, DataLossError("corrupt"));
+  AdvanceTime(kStallTime);
+  ASSERT_THAT(ListStartedRoutes(), ElementsAre(Route{0, 0}, Route{0, 0}, Route{1, 0}));
+  EXPECT_TRUE(GetCall(1).request.headers.Contains("Cache-Control"));
+  EXPECT_FALSE(GetCall(2).request.headers.Contains("Cache-Control"));
+}
+
+TEST_F(RouteTimeoutTest, ADisplacedTransferTimesOutAlthoughOthersHitInTheCache) {
+  StartTransfer();
+  AdvanceTime(kProgressReportInterval, [&] { ReportProgress(0, 1); });
+  EXPECT_FALSE(policy_->SuspendIfStalled());
+  AdvanceTime(kProgressReportInterval, [&] { ReportProgress(0, 0); });
+  ASSERT_TRUE(policy_->SuspendIfStalled());
+  EXPECT_EQ(RunUntilFailure([&] { link_.receive_time = now_; }),
+            kProgressReportInterval + kTimeout);
+  EXPECT_EQ(attempts_.size(), 1);
+}
+
+TEST_F(RouteTimeoutTest, QueuedDemandIsSentToAResponsiveProxyBeforeItTimesOut) {
+  QueueTransfer();
+  policy_->PromoteToDemand();
+  AdvanceTime(2 * kTimeout, [&] {
+    RecordReportOfOtherTransfer();
+    ASSERT_OK(policy_->CheckCaller(start_time_));
+  });
+  policy_->Start();
+  EXPECT_EQ(RunUntilFailure([&] { RecordReportOfOtherTransfer(); }), 2 * kTimeout + 2 * kStallTime);
+}
+
 }  // namespace
 }  // namespace zenith

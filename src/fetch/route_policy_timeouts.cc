@@ -20,6 +20,8 @@ MonotonicTime RoutePolicy::GetNewProgressTime(const RouteAttempt& attempt,
 // Returns when a source last made progress towards this transfer.
 MonotonicTime RoutePolicy::GetProgressTime(MonotonicTime now) const {
   MonotonicTime time = is_running_ ? past_progress_time_ : context_.GetQueueProgressTime(now);
+  // Hits in a proxy's cache do not advance a transfer that has already missed.
+  if (is_displaced_) time = std::max(past_progress_time_, context_.upstream_progress_time());
   for (const AttemptPointer& attempt : attempts_)
     time = std::max(time, GetNewProgressTime(*attempt, now));
   return time;
@@ -38,6 +40,11 @@ bool RoutePolicy::HasTimedOut(MonotonicTime start_time, MonotonicTime now) {
   if (request_.IsAuxiliary()) return false;  // Its requests have timeouts.
   if (!request_.IsObject())
     return now - round_start_time_ >= request_.server_wait + request_.timeout;
+  // A proxy that only holds other requests may have these bytes, so it is asked first. That wait is
+  // bounded, because each held transfer gives its slot to the queue.
+  if (!has_started_ && is_demand_)
+    earliest_timeout_ = context_.proxy_report_time() + 2 * kStallTime;
+  if (now < earliest_timeout_) return false;
   const MonotonicTime progress_time = GetProgressTime(now);
   const Duration idle_time = now - std::max(start_time, progress_time);
   // Only an attempt from before the deadline may finish, so restarts cannot multiply the timeout.

@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 
+#include "http/fetch_protocol.h"
 #include "http/server_metrics.h"
 #include "http/tuning.h"
 #include "http/wan_socket.h"
@@ -122,6 +123,18 @@ void HttpConnection::BeginStop() {
   if (timeout_callback_) std::exchange(timeout_callback_, nullptr)();
 }
 
+std::optional<HttpConnection::TimePoint> HttpConnection::GetWaitStartTime() const {
+  const bool is_waiting = state_ == State::kHandling && (timeout_callback_ || has_reported_stall_);
+  return is_waiting ? std::optional(last_progress_time_) : std::nullopt;
+}
+
+void HttpConnection::EndWaitingRequest() {
+  if (!GetWaitStartTime()) return;
+  mode_.keep_alive = false;
+  if (timeout_callback_) return std::exchange(timeout_callback_, nullptr)();
+  Respond(MakeTextResponse(503, "the upstream does not respond, and all connections are in use"));
+}
+
 void HttpConnection::Close() {
   if (state_ == State::kClosed) return;
   const std::shared_ptr<HttpConnection> self = shared_from_this();
@@ -198,6 +211,7 @@ void HttpConnection::CallHandler() {
   HttpRequest request = parser_.TakeRequest(&mode_);
   request.client_address = client_address_;
   has_parsed_header_ = false;
+  has_reported_stall_ = false;
   state_ = State::kHandling;
   ++request_number_;
   const auto exchange = std::make_shared<Exchange>(this);
@@ -218,6 +232,9 @@ void HttpConnection::SetTimeoutCallback(std::chrono::milliseconds delay,
 }
 
 void HttpConnection::WriteInterim(int status, const HttpHeaders& headers) {
+  // The first report of a miss precedes the upstream's first byte.
+  has_reported_stall_ = headers.GetNumber(kUpstreamRateHeader) == 0 &&
+                        GetMonotonicTime() - last_progress_time_ >= kProgressReportInterval;
   std::string text;
   FormatResponseHeader({status, headers}, mode_, &text);
   error_code error;

@@ -8,6 +8,8 @@
 #include <memory>
 #include <unordered_set>
 
+#include "base/clock.h"
+#include "base/log_throttle.h"
 #include "base/mutex.h"
 #include "http/server.h"
 #include "http/wire.h"
@@ -23,6 +25,11 @@ struct ServerState {
   bool uses_bbr = false;
   std::atomic<size_t> connection_count{0};
   std::atomic<uint64_t> total_body_bytes{0};
+  // When the process last had few free descriptors.
+  std::atomic<MonotonicTime> descriptor_shortage_time{MonotonicTime::min()};
+  // When a client last waited for a connection slot, or the process had no free descriptor.
+  std::atomic<MonotonicTime> exhaustion_time{MonotonicTime::min()};
+  LogThrottle log_throttle;
 };
 
 // The way into an event loop from other threads. Responders keep it after the loop is gone.
@@ -59,6 +66,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   // Closes an idle connection and ends a long poll. Any other closes after its response.
   void BeginStop();
 
+  // Returns when the request arrived, if it only waits: it is a long poll, or its last progress
+  // report had the rate 0.
+  std::optional<TimePoint> GetWaitStartTime() const;
+  // Ends such a long poll, or answers such a request with status 503, and then closes.
+  void EndWaitingRequest();
+
   void Close();
 
  private:
@@ -94,6 +107,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   uint64_t request_number_ = 0;  // Tells the current request from earlier ones.
   boost::asio::steady_timer timeout_timer_;
   std::function<void()> timeout_callback_;
+  bool has_reported_stall_ = false;  // Of the current request.
 
   ResponseMode mode_;
   std::string response_header_;

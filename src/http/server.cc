@@ -1,5 +1,8 @@
 #include "http/server.h"
 
+#include <poll.h>
+#include <sys/eventfd.h>
+
 #include <boost/asio/ip/v6_only.hpp>
 #include <boost/asio/post.hpp>
 #include <csignal>
@@ -7,6 +10,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "base/logging.h"
 #include "base/metrics.h"
 #include "base/process.h"
 #include "base/thread_pool.h"
@@ -29,6 +33,22 @@ size_t GetConnectionCapacity() {
   RaiseFileDescriptorLimit();
   const auto limit = static_cast<size_t>(sysconf(_SC_OPEN_MAX));
   return limit - std::min<size_t>(limit / 2, 4096);
+}
+
+void RecordExhaustion(ServerState& server, std::string_view resource) {
+  server.exhaustion_time = GetMonotonicTime();
+  if (!server.log_throttle.ShouldLog()) return;
+  LogWarning("no {} is free with {} connections open, so requests that only wait are ended early",
+             resource, server.connection_count.load());
+}
+
+// Files and outgoing connections can take more than GetConnectionCapacity leaves for them. A new
+// descriptor gets the lowest free number, so at least that many are open.
+void CheckFreeDescriptors(ServerState& server) {
+  const FileDescriptor probe(eventfd(0, EFD_CLOEXEC));
+  if (probe.get() < 0) RecordExhaustion(server, "descriptor");
+  if (probe.get() < 0 || probe.get() >= sysconf(_SC_OPEN_MAX) / 8 * 7)
+    server.descriptor_shortage_time = GetMonotonicTime();
 }
 
 HttpResponse MakePaddingResponse(const HttpHeaders& request_headers) {
@@ -104,13 +124,26 @@ class LoopThread {
     return {loop_.connections.begin(), loop_.connections.end()};
   }
 
+  // Ends the newer half, so that an upstream whose first byte is late can still answer the others.
+  void EndWaitingRequests() {
+    std::vector<std::shared_ptr<HttpConnection>> connections = CopyConnections();
+    std::erase_if(connections, [](const auto& item) { return !item->GetWaitStartTime(); });
+    std::ranges::sort(connections, std::greater(), &HttpConnection::GetWaitStartTime);
+    connections.resize((connections.size() + 1) / 2);
+    for (const auto& connection : connections) connection->EndWaitingRequest();
+  }
+
   void Sweep() {
-    const ServerState& server = *loop_.server;
+    ServerState& server = *loop_.server;
+    if (!loop_.connections.empty()) CheckFreeDescriptors(server);
     const steady_clock::time_point now = steady_clock::now();
+    if (server.exhaustion_time.load() > now - http_tuning::kSweepInterval) EndWaitingRequests();
+    const bool is_crowded =
+        server.connection_count * 4 >= server.options.max_connections * 3 ||
+        server.descriptor_shortage_time.load() > now - http_tuning::kDescriptorShortageLifetime;
     const milliseconds idle_timeout =
-        server.connection_count * 4 >= server.options.max_connections * 3
-            ? std::min(http_tuning::kCrowdedIdleTimeout, server.options.idle_timeout)
-            : server.options.idle_timeout;
+        is_crowded ? std::min(http_tuning::kCrowdedIdleTimeout, server.options.idle_timeout)
+                   : server.options.idle_timeout;
     for (const auto& connection : CopyConnections()) {
       connection->CheckTimeouts(now, idle_timeout);
       if (now >= stop_deadline_) connection->Close();
@@ -218,6 +251,11 @@ class AsioServer final : public HttpServer {
       } else if (errno != ECONNABORTED) {
         break;  // Out of descriptors or memory.
       }
+    }
+    if (pollfd backlog{acceptor_.native_handle(), POLLIN}; poll(&backlog, 1, 0) > 0) {
+      const bool has_free_slot = state_.connection_count < state_.options.max_connections;
+      if (has_free_slot) state_.descriptor_shortage_time = GetMonotonicTime();
+      RecordExhaustion(state_, has_free_slot ? "descriptor" : "connection slot");
     }
     retry_timer_.expires_after(http_tuning::kAcceptRetryInterval);
     retry_timer_.async_wait(accept_again);

@@ -1,5 +1,8 @@
 #include "http/server.h"
 
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+
 #include <filesystem>
 #include <future>
 #include <list>
@@ -8,6 +11,7 @@
 #include "base/signing.h"
 #include "base/testing/status_matchers.h"
 #include "base/testing/temporary_directory.h"
+#include "http/fetch_protocol.h"
 #include "http/testing/test_server.h"
 
 namespace zenith {
@@ -100,6 +104,62 @@ TEST(HttpServerTest, IdleConnectionsMakeRoomAtTheConnectionLimit) {
   std::list<RawConnection> idle_connections;
   for (int index = 0; index < 4; ++index) idle_connections.emplace_back(server->port());
   EXPECT_THAT(SendRequest(*server, "GET /"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST(HttpServerTest, EndsLongPollsToAdmitAnotherClient) {
+  std::atomic<int> poll_count = 0;
+  const auto server = StartTestServer(
+      [&](const HttpRequest& request, const HttpResponder& responder) {
+        if (request.path != "/poll") return EchoRequest(request, responder);
+        responder.CallAfter(hours(1), [=] { EchoRequest(request, responder); });
+        ++poll_count;
+      },
+      {.thread_count = 1, .max_connections = 1});
+  RawConnection polling(server->port());
+  polling.Send("GET /poll HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(WaitUntil([&] { return poll_count == 1; }));
+  EXPECT_THAT(SendRequest(*server, "GET /"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(polling.Receive(), ContainsRegex("^HTTP/1.1 200.*Connection: close"));
+}
+
+TEST(HttpServerTest, EndsOnlyTheRequestsWithoutProgressToAdmitAnotherClient) {
+  std::array<std::promise<HttpResponder>, 2> responders;
+  const auto server = StartTestServer(
+      [&](const HttpRequest& request, const HttpResponder& responder) {
+        if (request.query.empty()) return EchoRequest(request, responder);
+        responders.at(std::stoul(request.query)).set_value(responder);
+      },
+      {.thread_count = 1, .max_connections = 2});
+  std::list<RawConnection> connections;
+  std::vector<HttpResponder> held_responders;
+  for (const int rate : {0, 1}) {
+    connections.emplace_back(server->port()).Send(fmt::format("GET /?{} HTTP/1.1\r\n\r\n", rate));
+    held_responders.push_back(responders.at(rate).get_future().get());
+    std::this_thread::sleep_for(kProgressReportInterval);
+    HttpHeaders report;
+    report.Add(kUpstreamRateHeader, std::to_string(rate));
+    held_responders.back().SendInterim(report);
+  }
+  EXPECT_THAT(SendRequest(*server, "GET /"), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(connections.front().Receive(), HasSubstr("HTTP/1.1 503"));
+  held_responders.back().Send(MakeTextResponse(200, "delivered"));
+  EXPECT_THAT(connections.back().Receive("delivered"), HasSubstr("HTTP/1.1 200"));
+}
+
+TEST(HttpServerTest, ClosesIdleConnectionsWhenOtherFilesUseUpTheDescriptors) {
+  const auto server = StartTestServer(EchoRequest, {.idle_timeout = hours(1)});
+  RawConnection idle(server->port());
+  idle.Send("GET / HTTP/1.1\r\n\r\n");
+  idle.Receive(">");
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit low_limit{256, limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  std::vector<FileDescriptor> files;
+  while (files.emplace_back(eventfd(0, EFD_CLOEXEC)).get() < 240) {
+  }
+  EXPECT_EQ(idle.Receive(), "");
+  EXPECT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
 }
 
 TEST(HttpServerTest, SendsFilesPastStalledAndVanishedReaders) {

@@ -49,6 +49,8 @@ inline constexpr uint64_t kWarmConnectionBytes = kMiB;
 inline constexpr std::chrono::milliseconds kSweepInterval = 500ms;
 // The idle timeout beyond three quarters of the connection limit, so that accepting rarely pauses.
 inline constexpr std::chrono::milliseconds kCrowdedIdleTimeout = 1s;
+// That timeout also applies for this long after the process was short of descriptors.
+inline constexpr Duration kDescriptorShortageLifetime = 5s;
 // The pause in accepting while descriptors or connection slots have run out.
 inline constexpr std::chrono::milliseconds kAcceptRetryInterval = 20ms;
 // Bounds the memory of the requests that wait for a thread of a blocking handler.

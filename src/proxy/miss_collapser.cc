@@ -15,6 +15,14 @@ namespace {
 
 using namespace proxy_tuning;
 
+// Longer than kStallTime, since concurrent reads of a working disk delay each other.
+constexpr Duration kMaxLoadTime = 4 * kStallTime;
+
+int GetPoolThreadCount() {
+  static const int kThreadCount = std::max(4, GetCoreCount());
+  return kThreadCount;
+}
+
 // Returns what `result`, the response to a request for `part`, holds: that part or the whole
 // object.
 StatusOr<ObjectPart> VerifyResult(const ObjectPart& part, const FetchRoute& route,
@@ -66,9 +74,10 @@ MissCollapser::MissCollapser(PartCache* cache, HttpClient* client, SiblingSet* s
       shared_objects_(*shared_objects),
       balancer_(*manifests),
       check_timer_(client_, [this] { CheckPendingObjects(); }),
-      load_pool_("proxy-load", std::max(4, GetCoreCount())),
+      load_pool_("proxy-load", GetPoolThreadCount()),
       // The links' windows already bound the number of queued verifications.
-      verification_pool_("proxy-verify", std::max(4, GetCoreCount()), SIZE_MAX) {}
+      verification_pool_("proxy-verify", GetPoolThreadCount(), SIZE_MAX),
+      demand_verification_pool_("proxy-demand", GetPoolThreadCount(), SIZE_MAX) {}
 
 void MissCollapser::AddWaiter(const MissRequest& request, MissWaiter waiter) {
   const auto [found, is_new] = pending_objects_.try_emplace(MakeKey(request.part));
@@ -222,7 +231,12 @@ void MissCollapser::CheckPendingObjects() {
   for (auto next = pending_objects_.begin(); next != pending_objects_.end();) {
     const auto current = next++;
     PendingObject& object = current->second;
-    if (object.is_loading && IsLoadingStalled()) object.is_loading = false;
+    if (object.is_loading && IsLoadStalled(object)) {
+      object.is_loading = false;
+      if (log_throttle_.ShouldLog())
+        LogWarning("the cache disk has not delivered {}, so it is fetched again",
+                   current->first.first);
+    }
     MoveWaitersToNamedUpstream(object);
     for (Attempt& attempt : object.attempts) {
       if (attempt.fetch) attempt.fetch->Rebalance();
@@ -254,8 +268,14 @@ std::shared_ptr<UpstreamLink> MissCollapser::GetLink(const FetchRoute& route) {
 }
 
 void MissCollapser::StartLoading(const ObjectPart& part, PendingObject& object) {
-  if (IsLoadingStalled()) return;
-  object.is_loading = load_pool_.TrySubmit([this, part] {
+  const MonotonicTime now = GetMonotonicTime();
+  const bool are_all_threads_hung =
+      load_count_ >= GetPoolThreadCount() && now - load_progress_time_ > kStallTime;
+  if (are_all_threads_hung) return;
+  object.load_queue_time = now;
+  object.load_start_time = std::make_shared<std::atomic<MonotonicTime>>(MonotonicTime::max());
+  object.is_loading = load_pool_.TrySubmit([this, part, start_time = object.load_start_time] {
+    *start_time = GetMonotonicTime();
     const uint64_t inventory_count = cache_.inventory_count();
     client_.Post([this, key = MakeKey(part), inventory_count, body = cache_.Load(part)] {
       --load_count_;
@@ -270,8 +290,11 @@ void MissCollapser::StartLoading(const ObjectPart& part, PendingObject& object) 
   if (object.is_loading && load_count_++ == 0) load_progress_time_ = GetMonotonicTime();
 }
 
-bool MissCollapser::IsLoadingStalled() const {
-  return load_count_ > 0 && GetMonotonicTime() - load_progress_time_ > kStallTime;
+// Other loads may come from the page cache, so their progress excuses only the time in the queue.
+bool MissCollapser::IsLoadStalled(const PendingObject& object) const {
+  const MonotonicTime now = GetMonotonicTime();
+  return now - std::max(load_progress_time_, object.load_queue_time) > kStallTime ||
+         object.load_start_time->load() < now - kMaxLoadTime;
 }
 
 // The attempt keeps its part of the window until the object is stored, so a slow disk slows the
@@ -280,8 +303,14 @@ void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& rou
                                    uint64_t inventory_count, MonotonicTime start_time,
                                    const std::string& source_url,
                                    StatusOr<HttpClientResponse> result) {
-  verification_pool_.Submit([this, part, route, inventory_count, start_time, source_url,
-                             result = std::move(result)]() mutable {
+  const auto found = pending_objects_.find(MakeKey(part));
+  const bool is_demand = found != pending_objects_.end() &&
+                         std::ranges::any_of(found->second.attempts, [](const Attempt& attempt) {
+                           return attempt.request.priority == FetchPriority::kDemand;
+                         });
+  ThreadPool& pool = is_demand ? demand_verification_pool_ : verification_pool_;
+  pool.Submit([this, part, route, inventory_count, start_time, source_url, is_demand,
+               result = std::move(result)]() mutable {
     const PartKey key = MakeKey(part);
     const StatusOr<ObjectPart> received = VerifyResult(part, route, source_url, result);
     if (!received.ok()) {
@@ -297,8 +326,9 @@ void MissCollapser::VerifyAndStore(const ObjectPart& part, const FetchRoute& rou
                   received->object, received->IsWhole() ? result->body : std::string_view(),
                   source_url, start_time);
     const MissResult stored{
-        .body = is_admitted ? cache_.Store(*received, std::move(result->body), inventory_count)
-                            : HttpBody::FromString(std::move(result->body)),
+        .body = is_admitted
+                    ? cache_.Store(*received, std::move(result->body), inventory_count, is_demand)
+                    : HttpBody::FromString(std::move(result->body)),
         .has_crossed_wan = !route.IsSibling() || result->headers.Get(kCacheHeader) == kCacheMiss,
         .upstream_url = route.IsSibling() ? "" : source_url};
     shared_objects_.RecordStore(*received);

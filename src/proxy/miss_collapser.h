@@ -78,6 +78,9 @@ class MissCollapser {
 
   struct PendingObject {
     bool is_loading = false;  // From the disk; attempts wait for the result.
+    MonotonicTime load_queue_time;
+    // Set by the thread that reads the disk. Until then, it is MonotonicTime::max().
+    std::shared_ptr<std::atomic<MonotonicTime>> load_start_time;
     std::list<Attempt> attempts;
   };
 
@@ -95,7 +98,7 @@ class MissCollapser {
   static uint64_t GetProgressRate(PendingObject& object, const Attempt& attempt);
   void CheckPendingObjects();
   void StartLoading(const ObjectPart& part, PendingObject& object);
-  bool IsLoadingStalled() const;
+  bool IsLoadStalled(const PendingObject& object) const;
   void VerifyAndStore(const ObjectPart& part, const FetchRoute& route, uint64_t inventory_count,
                       MonotonicTime start_time, const std::string& source_url,
                       StatusOr<HttpClientResponse> result);
@@ -118,13 +121,14 @@ class MissCollapser {
   LoopTimer check_timer_;
   TokenBucket comparison_tokens_{proxy_tuning::kComparisonBurstCount,
                                  proxy_tuning::kComparisonInterval};
-  size_t load_count_ = 0;  // In progress.
+  int load_count_ = 0;  // In progress.
   MonotonicTime load_progress_time_;
   LogThrottle log_throttle_{std::chrono::seconds(1), 1};
 
   // Destroyed first. Separate, so that a hung disk does not stop the fetches.
   ThreadPool load_pool_;
   ThreadPool verification_pool_;
+  ThreadPool demand_verification_pool_;  // Never waits behind prefetches that wait for the disk.
 };
 
 }  // namespace zenith

@@ -43,6 +43,7 @@ struct UpstreamLink {
   std::optional<bool> accepts_ranges;
   // Until then, the upstream is taken to ignore the query of MakePartUrlPath.
   MonotonicTime range_list_retry_time;
+  uint64_t unstored_sibling_bytes = 0;  // Have arrived, and wait for verification or the disk.
   LinkScheduler scheduler;
   std::array<FetchWindow, 2> windows{FetchWindow(GetWarmConnectionCount(ObjectClass::kPack)),
                                      FetchWindow(GetWarmConnectionCount(ObjectClass::kMetadata))};

@@ -83,7 +83,8 @@ void ObjectServer::ServeObject(std::string upstream_url, const Hash& hash,
       body = cache_.Find(part);
     }
     if (body) return responder.Send(MakeResponse(part, request.headers, {*body}));
-  } else if (cache_.DropRanges(hash)) {
+  } else if (cache_.CountCachedRanges(hash) > 0) {
+    // The ranges stay until the verified pack replaces them, since most of them are intact.
     metrics_.rejected_packs.Increment();
   }
   MissWaiter waiter;

@@ -31,10 +31,11 @@ std::optional<std::string> ProxyCache::LoadBytes(const Hash& hash) {
   return disk_->Get(hash);
 }
 
-HttpBody ProxyCache::Store(const Hash& hash, std::string bytes, uint64_t inventory_count) {
+HttpBody ProxyCache::Store(const Hash& hash, std::string bytes, uint64_t inventory_count,
+                           bool is_demand) {
   HttpBody body = HttpBody::FromString(std::move(bytes));
   if (MayBePurged(hash, inventory_count)) return body;
-  const Status status = WriteToDisk(hash, body, inventory_count);
+  const Status status = WriteToDisk(hash, body, inventory_count, is_demand);
   if (status.ok()) return Find(hash).value_or(body);
   if (const uint64_t count = ++memory_only_count_; log_throttle_.ShouldLog()) {
     LogWarning("{} ({} objects so far were kept in memory only)", status, count);
@@ -115,7 +116,8 @@ bool ProxyCache::MayBePurged(const Hash& hash, uint64_t inventory_count) {
   return inventory_count != inventory_count_ || purged_packs_.contains(GetHashPrefix(hash));
 }
 
-Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count) {
+Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count,
+                               bool is_demand) {
   const auto make_stall_error = [] {
     return DeadlineExceededError("the cache disk has completed no write for {} ms",
                                  kDiskStallTime.count());
@@ -131,7 +133,8 @@ Status ProxyCache::WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t 
   }
   const auto promise = std::make_shared<std::promise<Status>>();
   std::future<Status> result = promise->get_future();
-  write_pool_.Submit([this, hash, body, size, promise, inventory_count] {
+  ThreadPool& pool = is_demand ? demand_write_pool_ : write_pool_;
+  pool.Submit([this, hash, body, size, promise, inventory_count] {
     promise->set_value(PutUnlessPurged(hash, body.bytes(), inventory_count));
     const MutexLock lock(mutex_);
     unwritten_bytes_ -= size;

@@ -54,8 +54,9 @@ class ProxyCache {
 
   // `bytes` must pass PartCache::IsEntryIntact. Keeps nothing if `inventory_count`, read before
   // their fetch began, is out of date. SuspectObjects must have admitted the object. Waits for the
-  // disk only while that completes writes.
-  HttpBody Store(const Hash& hash, std::string bytes, uint64_t inventory_count);
+  // disk only while that completes writes. With `is_demand`, the write precedes the queued ones.
+  HttpBody Store(const Hash& hash, std::string bytes, uint64_t inventory_count,
+                 bool is_demand = false);
 
   // Makes the next Store of `hash` replace the entry.
   void Forget(const Hash& hash) {
@@ -86,7 +87,8 @@ class ProxyCache {
   static constexpr uint64_t kMemoryBytes = 128 * kMiB;
 
   // Returns kDeadlineExceeded if the disk is stalled. The write may then still succeed later.
-  Status WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count);
+  Status WriteToDisk(const Hash& hash, const HttpBody& body, uint64_t inventory_count,
+                     bool is_demand);
   Status PutUnlessPurged(const Hash& hash, std::string_view bytes, uint64_t inventory_count);
   // An EraseIf that begins during `write` waits for it.
   Status RunWrite(absl::FunctionRef<Status()> write);
@@ -111,7 +113,9 @@ class ProxyCache {
   std::set<uint64_t> running_write_ids_ ABSL_GUARDED_BY(mutex_);
   std::condition_variable write_end_condition_;
   absl::flat_hash_set<HashPrefix> purged_packs_ ABSL_GUARDED_BY(mutex_);
-  ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};  // Bounded by kMemoryBytes. Destroyed first.
+  // Their queues are bounded by kMemoryBytes. Destroyed first.
+  ThreadPool write_pool_{"proxy-write", 8, SIZE_MAX};
+  ThreadPool demand_write_pool_{"proxy-write", 8, SIZE_MAX};
 };
 
 }  // namespace zenith

@@ -8,6 +8,9 @@ namespace {
 
 using namespace proxy_tuning;
 
+// A new list is durable before its first use, unless the disk takes longer than this.
+constexpr Duration kWriteTimeout = std::chrono::milliseconds(500);
+
 // Returns the working upstream of `urls` with the highest revision and then the lowest latency.
 // Returns null if none works.
 const ManifestCache::UpstreamStatus* FindBestUpstream(
@@ -31,6 +34,7 @@ ReplicaDirectory::ReplicaDirectory(const ProxyOptions& options)
       trusted_roots_(options.trusted_roots) {
   for (const PublicKey& root : trusted_roots_) {
     stores_.emplace_back(GetRealFileSystem(), options.cache_directory + "/trust", root).Load();
+    writers_.emplace_back("the published replicas");
   }
 }
 
@@ -88,7 +92,10 @@ void ReplicaDirectory::VerifyManifests(const UpstreamStatuses& statuses, HttpCli
                                   : current == nullptr ? ManifestOrder::kNewer
                                                        : CompareManifests(*candidate, *current);
       if (order == ManifestOrder::kNewer || order == ManifestOrder::kVoidsCurrent) {
-        stores_[index].OfferManifest(*candidate);
+        if (auto write = stores_[index].OfferManifestAndPrepareWrite(*candidate)) {
+          writers_[index].SubmitWrite(std::move(write));
+          writers_[index].WaitUntilWritten(kWriteTimeout);
+        }
         continue;
       }
       const bool is_untrusted = absl::IsUnauthenticated(candidate.status());

@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "fetch/published_replica_store.h"
 #include "proxy/allow_list.h"
+#include "proxy/background_writer.h"
 #include "proxy/manifest_cache.h"
 #include "proxy/proxy.h"
 
@@ -45,6 +46,7 @@ class ReplicaDirectory {
 
   // After Start, these are used on `thread_` only.
   std::deque<PublishedReplicaStore> stores_;  // One for each of `trusted_roots_`.
+  std::deque<BackgroundWriter> writers_;      // One for each of `stores_`.
   // When to verify again what has failed, by upstream URL, key list and index into `stores_`.
   std::map<std::tuple<std::string, ObjectRef, size_t>, MonotonicTime> retry_times_;
   std::map<std::string, std::stop_source> added_urls_;

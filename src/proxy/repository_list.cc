@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 
 #include "base/file_system.h"
-#include "base/logging.h"
 #include "base/text.h"
 
 namespace zenith {
@@ -15,13 +14,12 @@ RepositoryList::RepositoryList(std::string path)
                                    absl::SkipEmpty())) {}
 
 void RepositoryList::Save(std::function<std::vector<std::string>()> list_urls) {
-  // If the queue is full, the task in it will list the current URLs.
-  thread_.TrySubmit([this, list_urls = std::move(list_urls)] {
+  writer_.SubmitWrite([this, list_urls = std::move(list_urls)] {
     std::vector<std::string> urls = list_urls();
-    if (urls == saved_urls_) return;
-    const Status status = WriteFileDurably(GetRealFileSystem(), path_, absl::StrJoin(urls, "\n"));
-    if (!status.ok()) return LogWarning("cannot record the repositories in use: {}", status);
-    saved_urls_ = std::move(urls);
+    if (urls == saved_urls_) return OkStatus();
+    Status status = WriteFileDurably(GetRealFileSystem(), path_, absl::StrJoin(urls, "\n"));
+    if (status.ok()) saved_urls_ = std::move(urls);
+    return status;
   });
 }
 

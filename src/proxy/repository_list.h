@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/thread_pool.h"
+#include "proxy/background_writer.h"
 
 namespace zenith {
 
@@ -22,8 +22,8 @@ class RepositoryList {
  private:
   const std::string path_;
   const std::vector<std::string> initial_urls_;
-  std::vector<std::string> saved_urls_ = initial_urls_;  // Used on `thread_` only.
-  ThreadPool thread_{"proxy-repos", 1, 1};
+  std::vector<std::string> saved_urls_ = initial_urls_;  // Used by `writer_` only.
+  BackgroundWriter writer_{"the repositories in use"};
 };
 
 }  // namespace zenith

@@ -327,9 +327,9 @@ void SiteReporter::SaveState() {
     repository->saved_change_count = repository->activity.usage_change_count();
   }
   lock.unlock();
-  const Status status = WriteFileDurably(GetRealFileSystem(), state_path_,
-                                         EncodeStateFile(kStateFileMagic, writer.bytes()));
-  if (!status.ok()) LogWarning("cannot record the uses at this site: {}", status);
+  state_writer_.SubmitWrite([this, content = EncodeStateFile(kStateFileMagic, writer.bytes())] {
+    return WriteFileDurably(GetRealFileSystem(), state_path_, content);
+  });
 }
 
 }  // namespace zenith

@@ -8,13 +8,15 @@
 #include "format/trace.h"
 #include "grid/site_activity.h"
 #include "grid/site_relay.h"
+#include "proxy/background_writer.h"
 #include "proxy/manifest_cache.h"
 #include "proxy/proxy.h"
 #include "proxy/traces/release_pusher.h"
 
 namespace zenith {
 
-// Does nothing unless ProxyOptions::site_name is set. Thread-safe, and only Stop blocks.
+// Does nothing unless ProxyOptions::site_name is set. Thread-safe, and only Stop and the destructor
+// block.
 class SiteReporter {
  public:
   struct Sources {
@@ -74,6 +76,7 @@ class SiteReporter {
   std::condition_variable_any report_needed_;
   bool is_report_needed_ ABSL_GUARDED_BY(mutex_) = false;
   std::list<RepositoryPtr> repositories_ ABSL_GUARDED_BY(mutex_);
+  BackgroundWriter state_writer_{"the uses at this site"};
   ThreadPool pool_{"worker-reports", 1, 256};
   std::jthread thread_;
 };

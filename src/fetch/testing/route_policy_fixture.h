@@ -21,16 +21,25 @@ struct FakeHttpCall final : HttpCall {
   bool is_cancelled = false;
 };
 
-// There are two replicas and two primary proxies, and both rank in the order of their indexes.
+// By default there are two replicas and two primary proxies. Both rank in the order of their
+// indexes. Of more proxies, the first ranks first.
 class RoutePolicyFixture : public ::testing::Test, public RouteDriver {
  protected:
   static constexpr Duration kTimeout = std::chrono::seconds(20);
 
-  explicit RoutePolicyFixture(const std::vector<std::string>& backup_proxy_urls = {})
-      : selector_({"replica0", "replica1"}, {"proxy0", "proxy1"}, false, backup_proxy_urls) {
+  explicit RoutePolicyFixture(const std::vector<std::string>& backup_proxy_urls = {},
+                              int proxy_count = 2, int replica_count = 2, bool allow_direct = false)
+      : selector_(MakeNames("replica", replica_count), MakeNames("proxy", proxy_count),
+                  allow_direct, backup_proxy_urls) {
     do {
       key_ = ComputeHash(key_.ToHex());
     } while (selector_.RankProxies(key_).front() != 0);
+  }
+
+  static std::vector<std::string> MakeNames(const std::string& prefix, int count) {
+    std::vector<std::string> names;
+    while (std::ssize(names) < count) names.push_back(prefix + std::to_string(names.size()));
+    return names;
   }
 
   // Replaces the transfer with a queued one. The state that transfers share remains.
@@ -118,6 +127,7 @@ class RoutePolicyFixture : public ::testing::Test, public RouteDriver {
     return urls;
   }
 
+  void RecordReportOfOtherTransfer() { context_.RecordProxyReport(now_); }
   bool HasObjectToProbe(int proxy) const { return context_.FindFailedRequest(proxy) != nullptr; }
 
   MonotonicTime now_ = MonotonicTime() + std::chrono::hours(1);

@@ -140,9 +140,10 @@ std::optional<HttpBody> PartCache::ReadPart(const ObjectPart& part, EntryReader 
   return HttpBody::Concatenate(slices);
 }
 
-HttpBody PartCache::Store(const ObjectPart& part, std::string bytes, uint64_t inventory_count) {
+HttpBody PartCache::Store(const ObjectPart& part, std::string bytes, uint64_t inventory_count,
+                          bool is_demand) {
   if (part.IsWhole()) {
-    HttpBody body = entries_.Store(part.object.hash, std::move(bytes), inventory_count);
+    HttpBody body = entries_.Store(part.object.hash, std::move(bytes), inventory_count, is_demand);
     if (ContainsObject(part.object.hash)) DropRanges(part.object.hash);
     return body;
   }
@@ -156,8 +157,8 @@ HttpBody PartCache::Store(const ObjectPart& part, std::string bytes, uint64_t in
     rest.remove_prefix(range.size);
     std::string entry_bytes =
         std::string(range_bytes).append(ComputeChecksum(key, range_bytes).AsBytes());
-    slices.push_back(
-        entries_.Store(key, std::move(entry_bytes), inventory_count).Slice({0, range.size}));
+    slices.push_back(entries_.Store(key, std::move(entry_bytes), inventory_count, is_demand)
+                         .Slice({0, range.size}));
     AddToIndex(entry);
   }
   return HttpBody::Concatenate(slices);

@@ -9,8 +9,8 @@ namespace zenith {
 
 // Each range is an entry of a ProxyCache, whose key starts with the HashPrefix of its pack. So
 // eviction and purges treat it like an object. The pack's hash cannot verify a range: only a client
-// that verifies blocks may get one, and DropRanges undoes a corrupt one. A whole object replaces
-// its ranges. The index takes about 25 bytes of memory per range. Thread-safe.
+// that verifies blocks may get one. A whole object replaces its ranges, and so repairs a corrupt
+// one. The index takes about 25 bytes of memory per range. Thread-safe.
 class PartCache {
  public:
   // The DiskCache of `entries` must use IsEntryIntact.
@@ -36,7 +36,8 @@ class PartCache {
   // These may wait for the disk. See the methods of ProxyCache.
   std::optional<HttpBody> Load(const ObjectPart& part);
   bool EnsureOnDisk(const ObjectPart& part);
-  HttpBody Store(const ObjectPart& part, std::string bytes, uint64_t inventory_count);
+  HttpBody Store(const ObjectPart& part, std::string bytes, uint64_t inventory_count,
+                 bool is_demand = false);
 
   // The bytes that other processes have removed from the disk.
   uint64_t GetRemovedBytes() const { return entries_.GetStatistics().removed_bytes; }

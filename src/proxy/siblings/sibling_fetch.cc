@@ -17,6 +17,16 @@ SiblingFetch::SiblingFetch(std::shared_ptr<UpstreamLink> link, SiblingSet& sibli
   Enqueue();
 }
 
+SiblingFetch::~SiblingFetch() { link().unstored_sibling_bytes -= received_bytes_; }
+
+// A LAN can be faster than the disk. Beyond the limit, prefetches wait in the link's queue.
+MonotonicTime SiblingFetch::GetEarliestStartTime() const {
+  constexpr uint64_t kMaxUnstoredBytes = 32 * kMiB;
+  const bool must_wait =
+      priority() != FetchPriority::kDemand && link().unstored_sibling_bytes >= kMaxUnstoredBytes;
+  return must_wait ? MonotonicTime::max() : MonotonicTime();
+}
+
 void SiblingFetch::Promote(FetchPriority priority, uint64_t flow_id) {
   const HttpCall* call = GetLeadingCall();
   const bool is_held = call != nullptr && !call->GetProgress().body_size;
@@ -79,6 +89,8 @@ void SiblingFetch::HandleProgressReport(const HttpHeaders& headers) {
 }
 
 void SiblingFetch::RecordResult(const StatusOr<HttpClientResponse>& result) {
+  received_bytes_ = result.ok() ? result->body.size() : 0;
+  link().unstored_sibling_bytes += received_bytes_;
   const std::string& url = request().route.sibling_url;
   if (!result.ok() && !absl::IsAborted(result.status())) siblings_.SetResponsive(url, false);
   if (result.ok() && (result->status == 502 || result->status == 504)) {

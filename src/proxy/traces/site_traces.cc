@@ -51,7 +51,18 @@ SiteTraces::SiteTraces(const ProxyOptions& options, PartCache& cache, PartFetche
               options.daily_push_bytes.value_or(options.cache_bytes / 4), usage_.pushed,
               stop_source_.get_token()),
       intake_(std::in_place, std::bind_front(&SiteTraces::ConsumeReport, this)) {
-  for (const Url& url : options.allowed_upstreams) FindOrAddUpstream(url.ToString(), true);
+  for (const Url& url : options.allowed_upstreams) AddConfiguredUpstream(url.ToString(), {});
+}
+
+void SiteTraces::FollowRepository(const std::string& url, const std::stop_token& stop_token) {
+  if (stop_token.stop_possible()) return AddConfiguredUpstream(url, stop_token);
+  FindOrAddUpstream(url, /*is_configured=*/false);
+}
+
+void SiteTraces::AddConfiguredUpstream(const std::string& url, const std::stop_token& stop_token) {
+  if (stop_token.stop_requested() || FindOrAddUpstream(url, /*is_configured=*/true, stop_token))
+    return;
+  http_->Schedule(std::chrono::seconds(1), [=, this] { AddConfiguredUpstream(url, stop_token); });
 }
 
 void SiteTraces::Stop() {
@@ -78,6 +89,7 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(
     const std::string& url, bool is_configured, const std::stop_token& stop_token) {
   if (auto upstream = FindUpstream(url)) return upstream;
   const WriterLock lock(upstreams_mutex_);
+  if (stop_source_.stop_requested()) return nullptr;
   // An ended upstream is safe to remove after kUnusedTraceUpstreamTimeout without a request, since
   // all its long polls have been answered by then.
   std::erase_if(upstreams_, [](const auto& item) {
@@ -91,8 +103,7 @@ std::shared_ptr<SiteTraces::Upstream> SiteTraces::FindOrAddUpstream(
   upstream->is_configured = is_configured;
   upstream->stop_token = stop_token;
   const auto follow = [this, &followed = *upstream] { FollowUpstream(followed); };
-  // A request adds an upstream that is not configured, and its event loop must not wait.
-  upstream->thread = is_configured ? std::jthread(follow) : TryStartThread(follow);
+  upstream->thread = TryStartThread(follow);  // Every event loop takes `upstreams_mutex_`.
   if (!upstream->thread.joinable()) return nullptr;
   return upstreams_[url] = upstream;
 }
@@ -259,8 +270,9 @@ void SiteTraces::SaveUsage() {
   usage_.pushed = pusher_.GetPushedVolume();
   if (usage_ == saved_usage_) return;
   saved_usage_ = usage_;
-  const Status status = WriteFileDurably(GetRealFileSystem(), usage_path_, EncodeSiteUsage(usage_));
-  if (!status.ok()) LogWarning("cannot record the releases that this site runs: {}", status);
+  usage_writer_.SubmitWrite([this, content = EncodeSiteUsage(usage_)] {
+    return WriteFileDurably(GetRealFileSystem(), usage_path_, content);
+  });
 }
 
 nlohmann::json SiteTraces::DescribePushes() const {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "base/mutex.h"
+#include "proxy/background_writer.h"
 #include "proxy/proxy.h"
 #include "proxy/traces/live_table.h"
 #include "proxy/traces/release_pusher.h"
@@ -30,10 +31,9 @@ class SiteTraces {
   void Stop();
 
   // Starts to follow the index of a repository below an allowed URL, before any request for it.
-  // With a `stop_token`, it is a published replica, which is followed until that stops.
-  void FollowRepository(const std::string& url, const std::stop_token& stop_token = {}) {
-    FindOrAddUpstream(url, stop_token.stop_possible(), stop_token);
-  }
+  // With a `stop_token`, it is a published replica, which is followed until that stops. Never
+  // blocks: if the thread for a published replica cannot start, that is tried again later.
+  void FollowRepository(const std::string& url, const std::stop_token& stop_token = {});
 
   void RecordManifest(const std::string& upstream_url, const Manifest& manifest) {
     repository_ids_.RecordManifest(upstream_url, manifest);
@@ -71,9 +71,10 @@ class SiteTraces {
     std::jthread thread;
   };
 
-  // Returns null if there are too many.
+  // Returns null if there are too many, if no thread can start now, or after Stop.
   std::shared_ptr<Upstream> FindOrAddUpstream(const std::string& url, bool is_configured,
                                               const std::stop_token& stop_token = {});
+  void AddConfiguredUpstream(const std::string& url, const std::stop_token& stop_token);
   std::shared_ptr<Upstream> FindUpstream(const std::string& url);
   void FollowUpstream(Upstream& upstream);
   void ConsumeReport(const HttpRequest& request, const TraceReport& report);
@@ -90,7 +91,8 @@ class SiteTraces {
   std::stop_source stop_source_;
   RepositoryIds repository_ids_;
 
-  Mutex usage_mutex_;  // Held during disk writes, so no event loop takes it.
+  BackgroundWriter usage_writer_{"the releases that this site runs"};
+  Mutex usage_mutex_;  // Held for a pass over an index, so no event loop takes it.
   SiteUsage usage_ ABSL_GUARDED_BY(usage_mutex_);
   SiteUsage saved_usage_ ABSL_GUARDED_BY(usage_mutex_);
   // The directories in which jobs have read, by a hash of the repository's ID and the path. The
