@@ -37,7 +37,7 @@ These points differ from the prototype.
 | Point | Reason |
 |---|---|
 | A sequence number per thread, and no reset at a switch | With switches back to back, the list of old revisions never shrank. |
-| "No request pending" comes from the request journal, under a lock that excludes `read`, while the kernel's queue is empty | The prototype took `wchan` and a 10 ms pause for that. `wchan` needs ptrace rights, and the pause depends on the daemon's speed. |
+| "No request pending" comes from the request journal, which [records the requests](bugs/busy-jobs-postpone-switch.md) until the kernel's queue is read past the sample | The prototype took `wchan` and a 10 ms pause for that. `wchan` needs ptrace rights, and the pause depends on the daemon's speed. |
 | A directory that the kernel knows restarts the walk in its `GETATTR` | An error in its revalidation would detach mounts. `fstat` and `fchdir` send the same request and are not repeated, so `/proc/TID/syscall` decides. The added-directory case gave 0 in 341 switches. |
 | Nothing below an added directory is guarded | No old walk gets past it, so a new release is cached from its first access. |
 | A switch that replaces no known link or directory starts no tracking | Most publishes only add. |

@@ -160,6 +160,29 @@ def test_prune_deletes_all_else_and_a_mount_follows_the_moved_objects(cluster, s
         assert job.run("wc -c </mnt/app/data; cat /mnt/app/file") == f"{MIB} one"
 
 
+def test_live_tree_switches_when_a_directory_in_use_leaves_the_export(cluster, store):
+    def publish_build(name, text, *options):
+        files = {f"lib/module{index}.py": f"{text} {index}" for index in range(3000)}
+        return cluster.publish(files, f"nightly/{name}", *options)["revision"]
+
+    publish_build("Mon", "old", "--symlink", "nightly/latest=Mon")
+    run_export(cluster, "store", store, "nightly/latest")
+    mount = cluster.start_mount(sources=[make_url(store)])
+    library = mount.path / "nightly/Mon/lib"
+    assert (library / "module1.py").read_text() == "old 1" and not (library / "module1x").exists()
+    publish_build("Mon", "changed")
+    revision = publish_build("Tue", "new", "--symlink", "nightly/latest=Tue")
+    run_export(cluster, "store", store, "nightly/latest")
+    run_zenith("switch", mount.path)
+    assert (mount.path / ".zenith/revision").read_text() == f"{revision}\n"
+    assert (mount.path / "nightly/latest/lib/module1.py").read_text() == "new 1"
+    for name in ("module1.py", "module1x"):
+        with pytest.raises(OSError) as error:
+            (library / name).stat()
+        assert error.value.errno == errno.EIO
+    run_zenith("probe", mount.path)
+
+
 def test_export_never_takes_the_mounts_back(cluster, store, tmp_path):
     publish_app(cluster, "two")
     run_export(cluster, "store", store, "app", "--tag=stable")

@@ -1,8 +1,15 @@
 #include "catalog/listing_cursor.h"
 
+#include <algorithm>
+
 #include "catalog/walk_budget.h"
 
 namespace zenith {
+
+const Shard* FindShard(const Listing& listing, std::string_view name) {
+  const auto shard = std::ranges::lower_bound(listing.shards(), name, {}, &Shard::last_name);
+  return shard == listing.shards().end() || name < shard->first_name ? nullptr : &*shard;
+}
 
 ListingCursor::ListingCursor(const TreeReader& reader, ListingPtr listing) : reader_(reader) {
   if (listing != nullptr && listing->name_count() > 0) stack_.push_back({std::move(listing)});

@@ -6,6 +6,9 @@
 
 namespace zenith {
 
+// Returns the shard of `listing` whose range covers `name`, or null.
+const Shard* FindShard(const Listing& listing, std::string_view name);
+
 // Steps through one directory in name order, for merges. The current item is an entry, or a shard
 // that the caller may skip without loading it. `reader` must outlive the cursor. Not thread-safe.
 class ListingCursor {

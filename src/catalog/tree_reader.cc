@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/listing_cursor.h"
 #include "format/catalog_codec.h"
 
 namespace zenith {
@@ -92,8 +93,8 @@ StatusOr<EntryPtr> TreeReader::LookUp(const Entry& directory, std::string_view n
   if (!directory.is_directory()) return nullptr;
   ListingPtr listing = directory.listing;
   while (!listing->shards().empty()) {
-    const auto shard = std::ranges::lower_bound(listing->shards(), name, {}, &Shard::last_name);
-    if (shard == listing->shards().end() || name < shard->first_name) return nullptr;
+    const Shard* shard = FindShard(*listing, name);
+    if (shard == nullptr) return nullptr;
     ZENITH_ASSIGN_OR_RETURN(listing, LoadShard(*shard));
   }
   const auto entry = std::ranges::lower_bound(listing->entries(), name, {}, &Entry::name);

@@ -28,7 +28,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                &state->nodes, first_revision, options_.max_inode_count, options_.serves_attributes,
                &state->hides_set_id_bits),
       walks_(&context_, options_.allows_other_users, options_.may_have_anonymous_callers,
-             [this] { return loop_.ListPendingRequests(); }),
+             std::bind_front(&RequestLoop::ListPendingRequests, &loop_)),
       switcher_(&context_, &walks_, device_number_),
       policy_(&context_, &switcher_, options_.switch_automatically),
       root_shards_(client),

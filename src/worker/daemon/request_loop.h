@@ -37,8 +37,8 @@ class RequestLoop {
   void Start(InodeTable& table, bool fail_pending_requests);
 
   // A PendingRequestLister.
-  std::optional<std::vector<fuse_in_header>> ListPendingRequests() {
-    return journal_.ListRequests(channel_.descriptor());
+  std::optional<std::vector<fuse_in_header>> ListPendingRequests(absl::FunctionRef<void()> action) {
+    return journal_.ListRequests(channel_.descriptor(), action);
   }
 
  private:

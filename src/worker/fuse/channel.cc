@@ -83,6 +83,7 @@ void Channel::SendReply(const Request& request, std::string_view payload) const 
 }
 
 void Channel::SendError(const Request& request, int error_number) const {
+  if (error_observer_) error_observer_(request, error_number);
   WriteReply(request, error_number, {});
 }
 

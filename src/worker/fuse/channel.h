@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -54,6 +55,10 @@ class Channel {
 
   int descriptor() const { return descriptor_; }
 
+  // `observer`, unless it is empty, runs before each SendError. Not thread-safe.
+  using ErrorObserver = std::function<void(const Request& request, int error_number)>;
+  void SetErrorObserver(ErrorObserver observer) { error_observer_ = std::move(observer); }
+
   // A reply to a request that was aborted or already answered is dropped.
   void SendReply(const Request& request, std::string_view payload) const;
   void SendError(const Request& request, int error_number) const;
@@ -83,6 +88,7 @@ class Channel {
 
   int descriptor_;
   int child_descriptor_;
+  ErrorObserver error_observer_;
 };
 
 }  // namespace zenith

@@ -5,13 +5,15 @@
 
 #include <atomic>
 #include <cstring>
-#include <thread>
+
+#include "worker/fuse/user_backlog.h"
 
 namespace zenith {
 namespace {
 
-constexpr int kMaxListingAttemptCount = 20;
-constexpr std::chrono::microseconds kListingRetryDelay{100};
+// The readers need milliseconds for a queue of hundreds of requests.
+constexpr std::chrono::seconds kListingTimeout{2};
+constexpr std::chrono::microseconds kListingPollInterval{100};
 
 // The end of a slot, unless its request needs that space. Version 0.3.0 and older do not write it.
 struct SlotTrailer {
@@ -39,15 +41,20 @@ bool NeedsReplay(const fuse_in_header& header) {
 }
 
 // Another thread may clear `buffer` meanwhile.
-void AppendIfUnanswered(std::span<char> buffer, std::vector<fuse_in_header>& headers) {
+void RecordIfUnanswered(std::span<char> buffer, RequestRecorder& recorder) {
   auto& header = *reinterpret_cast<fuse_in_header*>(buffer.data());
   if (const uint64_t unique = std::atomic_ref(header.unique).load(std::memory_order_acquire)) {
-    headers.push_back({.opcode = header.opcode,
-                       .unique = unique,
-                       .nodeid = header.nodeid,
-                       .uid = header.uid,
-                       .pid = header.pid});
+    recorder.AddRequest({.opcode = header.opcode,
+                         .unique = unique,
+                         .nodeid = header.nodeid,
+                         .uid = header.uid,
+                         .pid = header.pid});
   }
+}
+
+bool IsQueueEmpty(int descriptor) {
+  pollfd event = {descriptor, POLLIN, 0};
+  return poll(&event, 1, 0) >= 0 && (event.revents & POLLIN) == 0;
 }
 
 }  // namespace
@@ -78,24 +85,36 @@ std::span<char> RequestJournal::PrepareReceiveBuffer(size_t reader_index) {
 
 ssize_t RequestJournal::ReceiveRequest(int descriptor, std::span<char> buffer) {
   const ReaderLock lock(receive_mutex_);
-  return read(descriptor, buffer.data(), buffer.size());
+  const ssize_t size = read(descriptor, buffer.data(), buffer.size());
+  if (size >= static_cast<ssize_t>(sizeof(fuse_in_header))) {
+    for (RequestRecorder* recorder : recorders_) RecordIfUnanswered(buffer, *recorder);
+  }
+  return size;
 }
 
-std::optional<std::vector<fuse_in_header>> RequestJournal::ListRequests(int descriptor) {
-  for (int attempt = 0; attempt < kMaxListingAttemptCount; ++attempt) {
-    if (attempt > 0) std::this_thread::sleep_for(kListingRetryDelay);
+std::optional<std::vector<fuse_in_header>> RequestJournal::ListRequests(
+    int descriptor, absl::FunctionRef<void()> action) {
+  RequestRecorder recorder(kMaxBackgroundRequestCount);
+  {
     const WriterLock receive_lock(receive_mutex_);
     const MutexLock lock(mutex_);
-    pollfd event = {descriptor, POLLIN, 0};
-    if (poll(&event, 1, 0) < 0 || (event.revents & POLLIN) != 0) continue;
-    std::vector<fuse_in_header> headers;
     for (size_t index = 0; index < storage_.used_reader_count; ++index)
-      AppendIfUnanswered(storage_.receive_buffers[index], headers);
+      RecordIfUnanswered(storage_.receive_buffers[index], recorder);
     for (size_t index = 0; index < storage_.used_slot_count; ++index)
-      AppendIfUnanswered(storage_.slots[index], headers);
-    return headers;
+      RecordIfUnanswered(storage_.slots[index], recorder);
+    recorders_.push_back(&recorder);
   }
-  return std::nullopt;
+  action();
+  recorder.MarkInstant();
+  const bool is_complete =
+      PollUntil([&] { return recorder.HasPassedInstant() || IsQueueEmpty(descriptor); },
+                kListingTimeout, kListingPollInterval);
+  {
+    // This also waits for the readers that have taken a request, but have not yet recorded it.
+    const WriterLock receive_lock(receive_mutex_);
+    std::erase(recorders_, &recorder);
+  }
+  return is_complete ? std::optional(recorder.ListRequests()) : std::nullopt;
 }
 
 void RequestJournal::ClearBuffer(std::span<char> buffer) { StoreUnique(buffer, 0); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -12,6 +14,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "worker/fuse/request.h"
+#include "worker/fuse/request_recorder.h"
 
 namespace zenith {
 
@@ -34,7 +37,8 @@ struct JournalStorage {
 };
 
 // Calls RequestJournal::ListRequests.
-using PendingRequestLister = std::function<std::optional<std::vector<fuse_in_header>>()>;
+using PendingRequestLister =
+    std::function<std::optional<std::vector<fuse_in_header>>(absl::FunctionRef<void()> action)>;
 
 // Keeps every unanswered request in shared memory, so that the next mount daemon can
 // answer those of a killed one. The kernel copies a request straight into a
@@ -57,9 +61,11 @@ class RequestJournal {
   // Calls read() on `descriptor`, a non-blocking /dev/fuse, with a receive buffer.
   ssize_t ReceiveRequest(int descriptor, std::span<char> buffer);
 
-  // Returns at least the requests that the kernel queued before the call and that are still
-  // unanswered after it, or nullopt if the queue of `descriptor` was never empty.
-  std::optional<std::vector<fuse_in_header>> ListRequests(int descriptor);
+  // Runs `action`, and returns at least the requests that were unanswered at some time during it,
+  // whether or not they had been received. Of those with the same sender, opcode and node, it
+  // returns the oldest. Returns nullopt if the queue of `descriptor` is not read that far in time.
+  std::optional<std::vector<fuse_in_header>> ListRequests(int descriptor,
+                                                          absl::FunctionRef<void()> action);
 
   // Marks the request at the start of `buffer` as answered.
   static void ClearBuffer(std::span<char> buffer);
@@ -78,6 +84,7 @@ class RequestJournal {
   SharedMutex receive_mutex_;  // Shared while the kernel may write to a receive buffer.
   Mutex mutex_;                // Also guards the counts in storage_.
   std::vector<size_t> free_slots_ ABSL_GUARDED_BY(mutex_);
+  std::vector<RequestRecorder*> recorders_ ABSL_GUARDED_BY(receive_mutex_);
 };
 
 }  // namespace zenith

@@ -24,7 +24,7 @@ class MountContext {
       : client_(*client),
         serves_attributes_(serves_attributes),
         variants_(std::move(variants)),
-        channel_(channel),
+        channel_(std::move(channel)),
         table_(nodes, first_revision, max_inode_count),
         attributes_(hides_set_id_bits) {}
 
@@ -71,6 +71,10 @@ class MountContext {
   bool serves_attributes() const { return serves_attributes_; }
   const VariantLinks& variants() const { return variants_; }
   const Channel& channel() const { return channel_; }
+  // Call only while no request is being answered.
+  void SetErrorObserver(Channel::ErrorObserver observer) {
+    channel_.SetErrorObserver(std::move(observer));
+  }
   InodeTable& table() { return table_; }
   const InodeTable& table() const { return table_; }
   JobLedger& jobs() { return jobs_; }
@@ -85,7 +89,7 @@ class MountContext {
   Client& client_;
   const bool serves_attributes_;
   const VariantLinks variants_;
-  const Channel channel_;
+  Channel channel_;
   InodeTable table_;
   const AttributeEncoder attributes_;
   JobLedger jobs_;

@@ -313,6 +313,35 @@ TEST_F(RevisionSwitchTest, SwitchNeedsNoCatalogOfTheOldRevision) {
   EXPECT_EQ(ReadPath("d/file"), "new");
 }
 
+TEST_F(RevisionSwitchTest, SwitchLoadsOnlyTheShardsThatChanged) {
+  FakeTree tree = MakeFiles("d/file", 120'000);  // The shards have two levels.
+  Mount(tree);
+  for (int index = 0; index < 120'000; index += 400)
+    ASSERT_TRUE(OpenPath(std::next(tree.begin(), index)->first).is_valid());
+  const std::string changed_path = std::next(tree.begin(), 30'000)->first;
+  const std::string added_path = changed_path + "-added";
+  EXPECT_EQ(ReadPath(added_path), "ENOENT");
+  const TreeReader& reader = client_.GetBlockingReader();
+  const EntryPtr root = reader.LoadRoot(client_.GetAdoptedRevision().root).value();
+  for (const Shard& upper : reader.LookUp(*root, "d").value()->listing->shards()) {
+    const ListingPtr listing = reader.LoadShard(upper).value();
+    ASSERT_FALSE(listing->shards().empty());
+    for (const Shard& shard : listing->shards()) reader.cache()->Erase(shard.catalog);
+  }
+  std::atomic<int> fetch_count = 0;
+  client_.SetFetchHook([&](std::string_view) {
+    ++fetch_count;
+    return OkStatus();
+  });
+  tree[changed_path] = tree[added_path] = "new";
+  SwitchTo(tree);
+  client_.WaitForFetches();
+  client_.SetFetchHook(nullptr);
+  EXPECT_LE(fetch_count, 4);
+  EXPECT_EQ(ReadPath(changed_path), "new");
+  EXPECT_EQ(ReadPath(added_path), "new");
+}
+
 TEST_F(RevisionSwitchTest, RefusesToGoBackwardsOrToLeaveVoidedRevision) {
   Mount({{"file", "one"}});
   const Revision first = client_.GetAdoptedRevision();

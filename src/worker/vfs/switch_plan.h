@@ -16,7 +16,7 @@ struct SwitchPlan {
   bool affects_walks = false;
 };
 
-// Looks up in `next` the names that the kernel knows, skipping equal subtrees, on up to
+// Looks up in `next` the names that the kernel knows, skipping equal subtrees and shards, on up to
 // `max_threads` threads. It fetches only the catalogs of `next` that those names need, and succeeds
 // even if the catalogs of the live revision are gone. Call after InodeTable::BeginSwitch.
 StatusOr<SwitchPlan> PlanSwitch(const MountContext& context, const Revision& next, int max_threads);

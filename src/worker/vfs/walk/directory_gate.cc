@@ -47,9 +47,9 @@ void DirectoryGate::SetClosed(bool is_closed) {
   ++generation_;
 }
 
-// A thread has taken its step if it has used enough CPU time, or if one interruptible sleep spans
-// an instant at which it had no LOOKUP pending. An uninterruptible sleep may be a wait for the
-// lookup of another thread, so it counts only in a sample in which no thread blocks the switch.
+// A thread has taken its step if it has used enough CPU time, or was in an interruptible sleep with
+// no LOOKUP pending. An uninterruptible sleep may be a wait for the lookup of another thread, so it
+// counts only if it outlasts a sample in which no thread blocks the switch.
 std::optional<ThreadId> DirectoryGate::FindBlockingThread() {
   using enum SchedulerState::Activity;
   std::vector<ThreadSample> samples;
@@ -59,12 +59,18 @@ std::optional<ThreadId> DirectoryGate::FindBlockingThread() {
     if (pass.generation < generation_) samples.push_back({thread_id});
   }
   lock.unlock();
+  if (samples.empty()) return std::nullopt;
+  const std::optional<absl::flat_hash_set<ThreadId>> sender_ids = list_lookup_senders_([&] {
+    for (ThreadSample& sample : samples) sample.state = ReadSchedulerState(sample.thread_id);
+  });
   for (ThreadSample& sample : samples) {
-    sample.state = ReadSchedulerState(sample.thread_id);
+    ConfirmSleep(sender_ids, sample);
+    if (sample.state.activity == kUninterruptible &&
+        ReadSchedulerState(sample.thread_id) != sample.state) {
+      sample.state = {};
+    }
     if (sample.state.activity == kRunnable) sample.cpu_time = ReadCpuTime(sample.thread_id);
   }
-  const std::optional<absl::flat_hash_set<ThreadId>> sender_ids = list_lookup_senders_();
-  for (ThreadSample& sample : samples) ConfirmSleep(sender_ids, sample);
 
   std::optional<ThreadId> blocking_id;
   lock.lock();

@@ -22,8 +22,10 @@ class DirectoryGate {
  public:
   // Returns true if the running switch may add a subdirectory to the live directory `path`.
   using PathFilter = std::function<bool(const std::string& path)>;
-  // Returns the senders of the pending LOOKUP requests in such directories, or nullopt if unknown.
-  using LookupSenderLister = std::function<std::optional<absl::flat_hash_set<ThreadId>>()>;
+  // Runs `action`, and returns the threads that had a LOOKUP in such a directory unanswered during
+  // it, or nullopt if they are unknown.
+  using LookupSenderLister =
+      std::function<std::optional<absl::flat_hash_set<ThreadId>>(absl::FunctionRef<void()> action)>;
 
   DirectoryGate(PathFilter is_guarded, LookupSenderLister list_lookup_senders)
       : is_guarded_(std::move(is_guarded)), list_lookup_senders_(std::move(list_lookup_senders)) {}

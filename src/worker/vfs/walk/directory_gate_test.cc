@@ -20,7 +20,10 @@ class DirectoryGateTest : public testing::Test {
 
   absl::flat_hash_set<ThreadId> sender_ids_;
   DirectoryGate gate_{[](const std::string& path) { return path == "guarded"; },
-                      [this] { return sender_ids_; }};
+                      [this](absl::FunctionRef<void()> action) {
+                        action();
+                        return sender_ids_;
+                      }};
 };
 
 TEST_F(DirectoryGateTest, HoldsOnlyGuardedDirectoriesAndOnlyWhileClosed) {

@@ -55,7 +55,7 @@ Status ReplyBarrier::WaitForReplies(std::span<const NodeId> directory_ids, Threa
     }
   }
   const auto are_answered = [&] {
-    const std::optional<std::vector<fuse_in_header>> pending = list_pending_requests_();
+    const std::optional<std::vector<fuse_in_header>> pending = list_pending_requests_([] {});
     return pending && std::ranges::none_of(*pending, [&](const fuse_in_header& header) {
              return LocksDirectory(header) && header.unique <= max_unique &&
                     ids.contains(header.nodeid);

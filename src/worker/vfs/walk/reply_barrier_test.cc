@@ -33,7 +33,7 @@ Status WaitForThreads(BlockingThreadFinder find_thread) {
 int CountListings(const std::string& kernel_release, const fuse_in_header& header) {
   int listing_count = 0;
   ReplyBarrier barrier(
-      [&] { return std::vector<fuse_in_header>(++listing_count <= 3 ? 1 : 0, header); },
+      [&](auto) { return std::vector<fuse_in_header>(++listing_count <= 3 ? 1 : 0, header); },
       kernel_release);
   barrier.ObserveRequest(Request(GetStructureBytes(header)));
   std::async(std::launch::async, [&] {
@@ -56,7 +56,7 @@ TEST(ReplyBarrierTest, IgnoresOtherRequestsAndOtherKernels) {
 TEST(ReplyBarrierTest, TimeoutFailsEachAttemptUntilTheReplyIsStored) {
   const fuse_in_header header = MakeHeader(FUSE_LOOKUP, kDirectoryId);
   if (IsAnonymousRequest(header)) GTEST_SKIP() << "/proc belongs to another PID namespace";
-  ReplyBarrier barrier([] { return std::vector<fuse_in_header>(); }, kAffectedRelease);
+  ReplyBarrier barrier([](auto) { return std::vector<fuse_in_header>(); }, kAffectedRelease);
   barrier.ObserveRequest(Request(GetStructureBytes(header)));
   const auto fail_wait = [](BlockingThreadFinder) { return AbortedError("timeout"); };
   for (int attempt = 0; attempt < 2; ++attempt) {
@@ -72,7 +72,7 @@ TEST(ReplyBarrierTest, WaitsUntilTheRunnableSenderHasHadCpuTimeToStoreTheReply) 
   std::atomic<bool> has_returned = false;
   Duration start_cpu_time{};
   Duration end_cpu_time{};
-  ReplyBarrier barrier([] { return std::vector<fuse_in_header>(); }, kAffectedRelease);
+  ReplyBarrier barrier([](auto) { return std::vector<fuse_in_header>(); }, kAffectedRelease);
   barrier.ObserveRequest(Request(GetStructureBytes(header)));
   std::thread switcher([&] {
     EXPECT_TRUE(WaitUntil([&] { return is_sender_running.load(); }));

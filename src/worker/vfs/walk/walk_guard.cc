@@ -278,8 +278,9 @@ bool WalkGuard::MaySwitchAddSubdirectory(const std::string& path) const {
                                   new_entry->get());
 }
 
-std::optional<absl::flat_hash_set<ThreadId>> WalkGuard::ListGuardedLookupSenders() {
-  const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_();
+std::optional<absl::flat_hash_set<ThreadId>> WalkGuard::ListGuardedLookupSenders(
+    absl::FunctionRef<void()> action) {
+  const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_(action);
   if (!requests) return std::nullopt;
   absl::flat_hash_set<ThreadId> sender_ids;
   for (const fuse_in_header& header : *requests) {

@@ -29,7 +29,10 @@ class WalkGuard {
         may_cache_links_(!may_have_anonymous_callers),
         tracker_(&context->table()),
         monitor_(&tracker_, list_pending_requests, allows_other_users),
-        barrier_(list_pending_requests) {}
+        barrier_(list_pending_requests) {
+    context_.SetErrorObserver(std::bind_front(&WalkTracker::RecordError, &tracker_));
+  }
+  ~WalkGuard() { context_.SetErrorObserver(nullptr); }
 
   // Destroy the returned thread before `list_pending_requests` becomes invalid.
   [[nodiscard]] std::jthread StartMonitor() {
@@ -116,7 +119,8 @@ class WalkGuard {
                                           const EntryPtr& obstacle, const RequestContext& call);
   bool IsUntrackedOldWalk(const Request& request, const Node& parent);
   bool MaySwitchAddSubdirectory(const std::string& path) const;
-  std::optional<absl::flat_hash_set<ThreadId>> ListGuardedLookupSenders();
+  std::optional<absl::flat_hash_set<ThreadId>> ListGuardedLookupSenders(
+      absl::FunctionRef<void()> action);
   Status WaitForThreads(MonotonicTime deadline, const std::function<void()>& on_waiting,
                         BlockingThreadFinder find_thread) const;
 

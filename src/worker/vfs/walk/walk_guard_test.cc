@@ -267,5 +267,29 @@ TEST_F(WalkGuardTest, SwitchThatMovesNoPathRestartsNoWalk) {
   EXPECT_FALSE(MayHaveOldWalks());
 }
 
+TEST_F(WalkGuardTest, ThreadWhoseLookupsKeepFailingPostponesNoSwitch) {
+  Mount(AddUnchangedDirectory({{"current", "->blue"}}));
+  std::vector<Revision> revisions;
+  for (const char* target : {"->green", "->blue", "->green"}) {
+    revisions.push_back(client_.Publish(AddUnchangedDirectory({{"current", target}})));
+    ASSERT_OK(client_.GetBlockingReader().LoadRoot(revisions.back().root));
+  }
+  EXPECT_TRUE(OpenPath("current/unchanged").is_valid());
+  // The thread then sleeps only in its walks, and uses hardly any CPU time.
+  client_.SetFetchHook([](std::string_view) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    return DataLossError("the catalog is lost");
+  });
+  std::atomic<int> failure_count = 0;
+  const std::jthread poller([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++failure_count)
+      EXPECT_EQ(GetMtime("current/unchanged/directory"), "EIO");
+  });
+  for (const Revision& revision : revisions) {
+    EXPECT_TRUE(WaitUntil([&, count = failure_count.load()] { return failure_count > count + 1; }));
+    ASSERT_OK(mount_->server().switcher().SwitchTo(revision));
+  }
+}
+
 }  // namespace
 }  // namespace zenith

@@ -38,18 +38,25 @@ std::optional<ThreadId> WalkMonitor::FindRestartedThread() {
 void WalkMonitor::SampleThreads(std::vector<ThreadSample> samples) {
   using enum SchedulerState::Activity;
   if (samples.empty()) return;
-  for (ThreadSample& sample : samples) sample.state = ReadSchedulerState(sample.thread_id);
+  const auto read_states = [&] {
+    const auto own_id = static_cast<ThreadId>(gettid());
+    for (ThreadSample& sample : samples) {
+      sample.state = sample.thread_id == own_id ? SchedulerState{kStopped}
+                                                : ReadSchedulerState(sample.thread_id);
+      if (!sample.state.is_asleep()) continue;
+      sample.sleep = ClassifySleep(sample);
+      // The system call that was classified must be that of this sleep.
+      if (ReadSchedulerState(sample.thread_id) != sample.state) sample.state = {};
+    }
+  };
   std::optional<absl::flat_hash_set<ThreadId>> sender_ids;
-  if (const std::optional<std::vector<fuse_in_header>> requests = list_pending_requests_()) {
+  if (const auto requests = list_pending_requests_(read_states)) {
     sender_ids.emplace();
     for (const fuse_in_header& header : *requests) {
       if (IsWalkRequest(header)) sender_ids->insert(header.pid);
     }
   }
-  const auto own_id = static_cast<ThreadId>(gettid());
   for (ThreadSample& sample : samples) {
-    if (sample.thread_id == own_id) sample.state = {kStopped};
-    if (sample.state.is_asleep()) sample.sleep = ClassifySleep(sample);
     ConfirmSleep(sender_ids, sample);
     if (!sample.IsOutsideWalk()) sample.cpu_time = ReadCpuTime(sample.thread_id);
   }

@@ -1,5 +1,7 @@
 #include "worker/vfs/walk/walk_tracker.h"
 
+#include <cerrno>
+
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
@@ -29,8 +31,7 @@ bool UsesOpenFile(const fuse_in_header& header) {
 
 void ConfirmSleep(const std::optional<absl::flat_hash_set<ThreadId>>& sender_ids,
                   ThreadSample& sample) {
-  if (sample.state.is_asleep() && (!sender_ids || sender_ids->contains(sample.thread_id) ||
-                                   ReadSchedulerState(sample.thread_id) != sample.state))
+  if (sample.state.is_asleep() && (!sender_ids || sender_ids->contains(sample.thread_id)))
     sample.state = {};
 }
 
@@ -67,6 +68,8 @@ void WalkTracker::ObserveRequest(const Request& request) {
   }
   if (walk->last_reply == Reply::kFinal || UsesOpenFile(header)) {
     EndWalk(header.pid, *walk, walk->last_sequence);
+  } else if (walk->last_reply == Reply::kFailure && walk->is_restarted) {
+    EndWalk(header.pid, *walk, walk->first_sequence);
   } else if (walk->last_reply == Reply::kRestart) {
     walk->last_reply = Reply::kIntermediate;
     walk->first_sequence = sequence_;
@@ -117,6 +120,21 @@ void WalkTracker::RecordReply(const Request& request, Reply reply) {
   ++walk->reply_count;
   walk->generation = next_generation_++;
   walk->first_sample.reset();
+}
+
+void WalkTracker::RecordError(const Request& request, int error_number) {
+  // The kernel also asks for extended attributes within a walk, and continues without them.
+  const uint32_t opcode = request.header().opcode;
+  if (!is_active_ || error_number == ESTALE ||
+      (opcode != FUSE_LOOKUP && opcode != FUSE_GETATTR && opcode != FUSE_READLINK)) {
+    return;
+  }
+  ObserveRequest(request);  // A request can be refused before it is dispatched.
+  MutexLock lock(mutex_);
+  const Walk* walk = FindWalk(request);
+  const bool is_restarted = walk != nullptr && walk->is_restarted;
+  lock.unlock();
+  if (is_restarted) RecordReply(request, Reply::kFailure);
 }
 
 bool WalkTracker::IsRestartDirectory(NodeId directory_id) const {

@@ -40,8 +40,8 @@ struct ThreadSample {
   Duration cpu_time{};
 };
 
-// A thread that waits for a reply sleeps like an idle one. Makes `sample` runnable unless one and
-// the same sleep spans the listing of `sender_ids`, and these lack the thread.
+// A thread that waits for a reply sleeps like an idle one. Makes `sample` runnable unless its
+// thread is not among `sender_ids`, which had a request unanswered while the sample was taken.
 void ConfirmSleep(const std::optional<absl::flat_hash_set<ThreadId>>& sender_ids,
                   ThreadSample& sample);
 
@@ -73,9 +73,14 @@ class WalkTracker {
     kIntermediate,  // The walk may continue.
     kFinal,         // A regular file or an absent name.
     kRestart,       // ESTALE.
+    kFailure,       // Any other error. Only for RecordError.
   };
   // Call before sending the reply to a LOOKUP or GETATTR.
   void RecordReply(const Request& request, Reply reply);
+  // Call before answering any request with `error_number`. A restarted walk whose step fails has
+  // ended once its thread sends another request. It keeps its age: the kernel discards the error of
+  // a revalidation, and the walk continues if another thread's LOOKUP of that name succeeds.
+  void RecordError(const Request& request, int error_number);
 
   // Returns true if the kernel must not cache the attributes of `directory_id`, because a request
   // for it was answered with kRestart. The kernel discards an error in the revalidation of a dentry

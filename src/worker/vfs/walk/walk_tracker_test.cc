@@ -130,5 +130,19 @@ TEST_F(WalkTrackerTest, RestartedWalkInUnknownSleepPermitsSwitchAndIsRestartedAg
   EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kFinal));
 }
 
+TEST_F(WalkTrackerTest, ErrorEndsRestartedWalkAtTheNextRequestButKeepsItsAge) {
+  EXPECT_TRUE(IsRestarted(FUSE_LOOKUP, Reply::kIntermediate));
+  EXPECT_FALSE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  tracker_->RecordError(MakeRequest(FUSE_GETXATTR), ENODATA);
+  EXPECT_FALSE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  tracker_->RecordError(MakeRequest(FUSE_LOOKUP), EIO);
+  tracker_->RecordError(MakeRequest(FUSE_LOOKUP), EIO);
+  EXPECT_FALSE(TrySwitch()) << "the kernel repeats a LOOKUP that fails in a revalidation";
+  EXPECT_FALSE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+  ASSERT_TRUE(TrySwitch());
+  tracker_->RecordError(MakeRequest(FUSE_LOOKUP), EIO);
+  EXPECT_TRUE(IsRestarted(FUSE_GETATTR, Reply::kIntermediate));
+}
+
 }  // namespace
 }  // namespace zenith
