@@ -92,3 +92,8 @@ Commit 9a1bbf78 has the larger one, which may be worth half a second if that mem
 | Real programs no slower than with 0.4.0 | Level with 0.5.0, with up to a quarter more CPU time in the mount | 0.4.0 was not timed. No cheaper proof was built, since [checkpoints cost 0.08 s](unseen-jobs.md#root). |
 
 The job's extra CPU time is [explained on one processor only](preloaded-names.md#the-jobs-cpu-time). Context switches were counted on one machine, and not in the storms.
+
+## The stalled push
+
+**Question,** written before the run. Is [the fast link that counts as slow](bugs/fast-link-counts-as-slow.md) what stalled one proxy's push in the storms at adoption, and does its fix end that? On one machine,
+storms of the same job never stalled, even with the push delayed by 2 s. So this needs the jitter of separate machines; 16 workers are enough to run all four variants.
