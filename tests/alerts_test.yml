@@ -102,12 +102,18 @@ tests:
     input_series:
       - {series: 'zenith_client_vouched_timestamp_seconds{instance="a"}', values: 0x30}
       - {series: 'zenith_client_vouched_timestamp_seconds{instance="b"}', values: 0+60x30}
+      - {series: 'zenith_repository_vouched_timestamp_seconds{instance="standby"}', values: 0x30}
+      - {series: 'zenith_origin_standby{instance="standby"}', values: 1x30}
+      - {series: 'zenith_repository_vouched_timestamp_seconds{instance="origin"}', values: 0x30}
+      - {series: 'zenith_origin_standby{instance="origin"}', values: 0x30}
     alert_rule_test:
       - eval_time: 25m
         alertname: ZenithTimestampStale
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The origin has not vouched for the revision of a lately"}
+          - exp_labels: {severity: warning, instance: origin}
+            exp_annotations: {summary: "The origin has not vouched for the revision of origin lately"}
   - interval: 1m
     input_series:
       - {series: 'zenith_mount_healthy{instance="a"}', values: 0x30}

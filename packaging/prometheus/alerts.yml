@@ -40,6 +40,7 @@ groups:
         expr: >
           abs(time() - zenith_client_vouched_timestamp_seconds) > 840
           or abs(time() - zenith_repository_vouched_timestamp_seconds) > 840
+          unless on (instance, job) zenith_origin_standby == 1
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The origin has not vouched for the revision of {{ $labels.instance }}{{ with $labels.mount_point }}:{{ . }}{{ end }} lately"}

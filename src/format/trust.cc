@@ -14,6 +14,22 @@ constexpr uint64_t kMaxChainBytes = 64 * kMiB;
 constexpr std::string_view kTrustRecordMagic = "ZTRU";
 constexpr uint64_t kTrustRecordVersion = 1;
 
+// The key lists that a walk has read before it reaches some list.
+struct ChainDistance {
+  // Whether it is below `eighth_count` / 8 of both bounds.
+  bool IsWithin(uint64_t eighth_count = 8) const {
+    return length < kMaxChainLength / 8 * eighth_count &&
+           byte_count < kMaxChainBytes / 8 * eighth_count;
+  }
+  void AddList(uint64_t list_bytes) {
+    ++length;
+    byte_count += list_bytes;
+  }
+
+  uint64_t length = 0;
+  uint64_t byte_count = 0;
+};
+
 // Returns a loader that answers from `objects`, and otherwise from `fallback`.
 ObjectLoader MakeLoader(std::span<const std::string> objects, ObjectLoader fallback) {
   std::map<ObjectRef, std::string> known;
@@ -31,12 +47,11 @@ Status VerifyKeyListChain(const PublicKey& trusted_root, const VerifiedManifest*
   bool met_trusted_root = false;
   bool met_previous = previous == nullptr;
   std::optional<KeyList> successor;
-  uint64_t chain_bytes = 0;
   ObjectRef ref = verified.manifest.key_list;
-  for (uint64_t length = 0; length < kMaxChainLength && chain_bytes < kMaxChainBytes; ++length) {
+  for (ChainDistance distance; distance.IsWithin();) {
     ZENITH_ASSIGN_OR_RETURN(std::string bytes, LoadVerifiedObject(loader, ref));
     ZENITH_ASSIGN_OR_RETURN(KeyList list, DecodeKeyList(bytes));
-    chain_bytes += bytes.size();
+    distance.AddList(bytes.size());
     if (successor) {
       ZENITH_RETURN_IF_ERROR(ValidateKeyListSuccession(list, *successor));
     } else {
@@ -57,8 +72,10 @@ Status VerifyKeyListChain(const PublicKey& trusted_root, const VerifiedManifest*
     ref = *list.previous;
     successor = std::move(list);
   }
-  return UnauthenticatedError("the trusted root key is not in the newest {} key lists",
-                              kMaxChainLength);
+  return UnauthenticatedError(
+      "the trusted root key is not in the newest {} key lists or {} MiB of them; trust the current "
+      "root key",
+      kMaxChainLength, kMaxChainBytes / kMiB);
 }
 
 // See VerifyNextManifest.
@@ -179,6 +196,40 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
       is_rotation_lost ? previous->lost_rotation_chain : previous->key_list_chain, loader, fork));
   ZENITH_RETURN_IF_ERROR(EnforceRevocations(*previous, fork));
   return fork;
+}
+
+Status CheckFormerRootKeysStayInReach(std::string_view bytes, const ObjectLoader& loader) {
+  constexpr uint64_t kUnreservedEighthCount = 7;
+  ZENITH_ASSIGN_OR_RETURN(const KeyList next, DecodeKeyList(bytes));
+  bool may_use_reserve = false;
+  ChainDistance from_current;
+  ChainDistance from_next{1, bytes.size()};
+  std::optional<ChainDistance> from_rotation;  // From the first list with the root key of `next`.
+  if (next.previous_root_key) from_rotation = from_next;
+  KeyList list = next;
+  // A key that is out of reach already has no nodes left.
+  while (list.previous && from_current.IsWithin() &&
+         from_rotation.value_or(ChainDistance()).IsWithin(kUnreservedEighthCount)) {
+    if (list.previous_root_key &&
+        !from_next.IsWithin(may_use_reserve ? 8 : kUnreservedEighthCount)) {
+      return FailedPreconditionError(
+          "nodes that trust the former root key {} follow at most {} later key lists or {} MiB of "
+          "them, and {} lists with {} MiB leave too little of that. Give all nodes the current "
+          "root "
+          "key as --trust, and then rotate the root key again, which gives up the former one",
+          list.previous_root_key->ToHex(), kMaxChainLength, kMaxChainBytes / kMiB, from_next.length,
+          from_next.byte_count / kMiB);
+    }
+    ZENITH_ASSIGN_OR_RETURN(const std::string list_bytes,
+                            LoadVerifiedObject(loader, *list.previous));
+    ZENITH_ASSIGN_OR_RETURN(list, DecodeKeyList(list_bytes));
+    if (from_current.length == 0) may_use_reserve = list.signing_keys != next.signing_keys;
+    if (!from_rotation && list.previous_root_key) from_rotation.emplace();
+    if (from_rotation) from_rotation->AddList(list_bytes.size());
+    from_current.AddList(list_bytes.size());
+    from_next.AddList(list_bytes.size());
+  }
+  return OkStatus();
 }
 
 bool IsVoidedBy(const Manifest& manifest, const KeyList& list) {

@@ -51,6 +51,11 @@ StatusOr<VerifiedManifest> VerifyNextManifest(std::string_view bytes, const Publ
                                               const VerifiedManifest* previous,
                                               const ObjectLoader& loader);
 
+// Returns kFailedPrecondition if the new list `bytes` would take a former root key too far back in
+// the chain for VerifyManifest. The last eighth of that distance is reserved for changes of the
+// signing keys. A rotation of the root key gives up the former keys that have reached the reserve.
+Status CheckFormerRootKeysStayInReach(std::string_view bytes, const ObjectLoader& loader);
+
 // True if `list` revokes the signing key of `manifest` for its revision.
 bool IsVoidedBy(const Manifest& manifest, const KeyList& list);
 

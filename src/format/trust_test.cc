@@ -94,6 +94,42 @@ TEST_F(TrustTest, RefusesEveryChangedByteAndTruncationOfManifest) {
   EXPECT_FALSE(Verify(bytes + "revision 2\n").ok());
 }
 
+TEST_F(TrustTest, OriginKeepsAFormerRootKeyInReachUntilTheNextRotation) {
+  const auto check_list = [this] {
+    return CheckFormerRootKeysStayInReach(
+        objects_[list_ref_], [this](const ObjectRef& ref) { return objects_.at(ref); });
+  };
+  // Returns the check of the last of `count` new lists. Each may add or remove a signing key.
+  const auto add_lists = [&](int count, const PrivateKey& root, bool changes_signing_keys) {
+    for (; count > 0; --count) {
+      BeginNextKeyList();
+      if (changes_signing_keys) {
+        list_.signing_keys.resize(3 - list_.signing_keys.size(), other_.public_key());
+      }
+      StoreKeyList(root);
+    }
+    return check_list();
+  };
+  EXPECT_OK(add_lists(1100, root_, false)) << "without a rotation";
+  RotateRootKey();
+  EXPECT_OK(add_lists(894, new_root_, false));
+  EXPECT_THAT(add_lists(1, new_root_, false),
+              HasError(StatusCode::kFailedPrecondition, "rotate the root key again"));
+  EXPECT_OK(add_lists(127, new_root_, true));
+  EXPECT_OK(Verify(SignManifest(1, signer_)));
+  const auto accepted = std::pair(list_, list_ref_);
+  EXPECT_FALSE(add_lists(1, new_root_, true).ok());
+  EXPECT_THAT(Verify(SignManifest(1, signer_)), HasError(StatusCode::kUnauthenticated, "newest"));
+
+  std::tie(list_, list_ref_) = accepted;
+  const PrivateKey third_root = MakeKey('t');
+  BeginNextKeyList();
+  list_.previous_root_key = std::exchange(list_.root_key, third_root.public_key());
+  StoreKeyList(third_root, &new_root_);
+  EXPECT_OK(check_list());
+  EXPECT_OK(add_lists(1, third_root, false));
+}
+
 TEST_F(TrustTest, RefusesUnlistedSigningKey) {
   EXPECT_THAT(Verify(SignManifest(1, other_)),
               HasError(StatusCode::kUnauthenticated, "not permit"));

@@ -71,7 +71,7 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
     return stop_token.stop_requested() ? UnavailableError("the origin is stopping")
                                        : LoadObject(object);
   };
-  const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kYield);
+  const SweepBlocker sweep_blocker(&repository_.leases(), SweepBlocker::Mode::kLasting);
   ObjectStore& objects = repository_.objects();
   const auto store_object = [&](const ObjectRef& object, const std::string& bytes) -> Status {
     ZENITH_RETURN_IF_ERROR(objects.Put(object.hash, bytes));
@@ -156,6 +156,13 @@ StatusOr<std::optional<CommitReply>> Committer::CheckAgainstHead(const CommitReq
   }
   ZENITH_RETURN_IF_ERROR(AuthorizeChangeSet(principal, request.change_set));
   const std::vector<Operation>& operations = request.change_set.operations;
+  const auto is_addition = [](const Operation& operation) {
+    return operation.AddsContent() ||
+           (operation.type == Operation::Type::kCopy && operation.source_path != operation.path);
+  };
+  if (std::ranges::any_of(operations, is_addition)) {
+    ZENITH_RETURN_IF_ERROR(CheckSpaceForAddition(repository_));
+  }
   // A repack or a transaction copies parts of published files, which may be too short to detect.
   if (std::ranges::count(operations, Operation::Type::kMerge, &Operation::type) > 0) {
     ZENITH_RETURN_IF_ERROR(CheckNoPurgeSince(request.session_revision, head->manifest));

@@ -12,6 +12,8 @@ namespace {
 
 // Leaves room for the epochs of replicas that are added later.
 constexpr uint64_t kMaxNextRevision = kMaxEpochLimit / 4;
+// A former replica needs one offer per kMaxLimitIncrease to follow, so about a minute for this.
+constexpr uint64_t kMaxJumpAfterReplicas = 256 * kMaxLimitIncrease;
 
 // A backup of a running origin may have a manifest that is newer than its objects.
 Status CheckHeadIsComplete(Repository& repository, bool ignores_lost_objects) {
@@ -49,9 +51,14 @@ Status StoreNextRevision(FileSystem& file_system, const OriginOptions& options, 
   ZENITH_ASSIGN_OR_RETURN(const uint64_t failed_revision, FinishPendingCommit(*repository));
   const uint64_t last_revision =
       std::max({repository->GetHead()->manifest.revision, epoch.limit, failed_revision});
-  if (revision <= last_revision || revision > kMaxNextRevision) {
+  // Only an origin with replicas gives its epoch an id.
+  const uint64_t max_revision =
+      epoch.id != 0 || record.IsEpochLost()
+          ? std::min(last_revision + kMaxJumpAfterReplicas, kMaxNextRevision)
+          : kMaxNextRevision;
+  if (revision <= last_revision || revision > max_revision) {
     return InvalidArgumentError("--next-revision {} must be above {} and at most {}", revision,
-                                last_revision, kMaxNextRevision);
+                                last_revision, max_revision);
   }
   ZENITH_RETURN_IF_ERROR(CheckHeadIsComplete(*repository, options.force_recovery));
   epoch.replaceable_limit = epoch.limit = epoch.first_revision = revision;

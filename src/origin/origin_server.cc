@@ -10,7 +10,6 @@
 #include "origin/purge/purge_list_restorer.h"
 #include "origin/traces/trace_learner.h"
 #include "origin/tuning.h"
-#include "replica/garbage_collector.h"
 #include "replica/record_file.h"
 #include "replica/signed_message.h"
 #include "replica/status_signature.h"
@@ -212,10 +211,7 @@ void OriginServer::StartStandbyCollector() {
   standby_collector_ = std::make_unique<ReplicaCollector>(
       repository_.get(), origin_tuning::kStandbyGcInterval, kDefaultGracePeriod,
       [this] { return replication_->IsStandby() && repository_->GetHead() != nullptr; },
-      [this](const CollectOptions& options) {
-        return CollectGarbage(repository_.get(), options, stop_source_.get_token());
-      },
-      stop_source_.get_token());
+      std::bind_front(&Replication::CollectGarbage, replication_.get()), stop_source_.get_token());
 }
 
 Status OriginServer::StartHttpServer(const OriginOptions& options) {

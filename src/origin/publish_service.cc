@@ -205,7 +205,8 @@ Status PublishService::StoreObjects(PublishSession& session, const Principal& pr
   ZENITH_ASSIGN_OR_RETURN(SessionUploads* const uploads, session.GetUploads());
   uint64_t total_bytes = 0;
   for (const UploadObject& object : objects) total_bytes += object.bytes.size();
-  ZENITH_RETURN_IF_ERROR(CheckSpaceForUpload(dependencies_.repository, total_bytes, "origin"));
+  ZENITH_RETURN_IF_ERROR(
+      CheckSpaceForUpload(dependencies_.repository, objects.size(), total_bytes, "origin"));
   // The sweep of a purge that follows `head` waits until these objects are stored.
   const SweepBlocker sweep_blocker(&dependencies_.repository.leases(), SweepBlocker::Mode::kYield);
   const auto head = dependencies_.repository.GetHead();

@@ -10,6 +10,7 @@
 #include "origin/tuning.h"
 #include "replica/epoch_offer_message.h"
 #include "replica/epoch_witness.h"
+#include "replica/full_disk_collector.h"
 #include "replica/heartbeat_message.h"
 #include "replica/machine_driver.h"
 #include "replica/record_file.h"
@@ -23,6 +24,9 @@ namespace {
 using namespace origin_tuning;
 using replication::OriginPhase;
 using replication::OriginState;
+
+// A write of the timestamp that takes longer shows a hung disk.
+constexpr Duration kMaxDiskWriteTime = std::chrono::seconds(30);
 
 void UpdateGauges(const OriginState& state) {
   static Gauge& standby =
@@ -93,6 +97,9 @@ class ReplicationImpl final : public Replication {
 
   bool IsStandby() const override { return machine_.Read(std::mem_fn(&OriginState::is_standby)); }
   bool IsDemoted() const override { return machine_.Read(std::mem_fn(&OriginState::is_demoted)); }
+  StatusOr<CollectReport> CollectGarbage(const CollectOptions& options) override {
+    return full_disk_collector_.CollectGarbage(options, options_.replica_urls);
+  }
   void SetUrl(std::string url) override {
     machine_.Dispatch(replication::ListeningStarted{std::move(url)});
   }
@@ -230,7 +237,7 @@ class ReplicationImpl final : public Replication {
     Status status;
     if (CheckReady().ok()) {
       status = FindSigningKey(*repository_.GetHead()).status();
-      status.Update(CheckSpaceForUpload(repository_, 1, "origin"));
+      status.Update(CheckSpaceForUpload(repository_, 1, 1, "origin"));
     }
     const MutexLock lock(warning_mutex_);
     own_warning_ = status.ok() ? "" : fmt::format("publishes fail: {}", status);
@@ -269,7 +276,8 @@ class ReplicationImpl final : public Replication {
 
   StatusOr<NodeStatus> RequestStatus(const replication::RequestStatus& action) {
     StatusRequest request{.timeout = action.timeout, .status_keys = options_.replica_keys};
-    if (action.heartbeat_epoch_id) {
+    // An origin that can store no commit must not keep a standby from taking over.
+    if (action.heartbeat_epoch_id && service_.timestamps().IsFileWritable(kMaxDiskWriteTime)) {
       request.heartbeat = heartbeats_.EncodeHeartbeat(*action.heartbeat_epoch_id);
     }
     if (action.offer) {
@@ -335,7 +343,9 @@ class ReplicationImpl final : public Replication {
                               .extra_source_urls = options_.upstream_urls,
                               .stripes_first_sync = true,
                               .stop_token = stop_token_,
-                              .on_head_changed = [this] { service_.NotifyHeadChanged(); }}};
+                              .on_head_changed = [this] { full_disk_collector_.HandleNewHead(); }}};
+  FullDiskCollector full_disk_collector_{&repository_, &synchronizer_, &service_, http_.get(),
+                                         stop_token_};
   Scrubber scrubber_{&repository_, &repairer_, kDefaultScrubInterval, stop_token_};
   RecoveryTasks tasks_{&repository_, &synchronizer_, &repairer_, http_.get(), stop_token_};
   std::jthread timestamp_thread_{[this] {

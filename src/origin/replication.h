@@ -13,6 +13,7 @@
 #include "base/signing.h"
 #include "base/status.h"
 #include "http/server.h"
+#include "replica/collect_messages.h"
 #include "replica/repository.h"
 #include "replication/tuning.h"
 
@@ -83,6 +84,8 @@ class Replication {
   virtual bool IsStandby() const = 0;
   // Whether a standby has replaced it. It then does nothing more.
   virtual bool IsDemoted() const = 0;
+  // For a standby. See FullDiskCollector::CollectGarbage.
+  virtual StatusOr<CollectReport> CollectGarbage(const CollectOptions& options) = 0;
   // Tells the replicas where to follow this origin after a takeover.
   virtual void SetUrl(std::string url) = 0;
 

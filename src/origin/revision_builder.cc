@@ -8,6 +8,7 @@
 #include "catalog/purge_list.h"
 #include "catalog/tree_operations.h"
 #include "catalog/walk_budget.h"
+#include "format/trust.h"
 #include "origin/tag_operation.h"
 #include "publish/review/link_guard.h"
 
@@ -208,6 +209,8 @@ class RevisionBuilder {
     if (list.root_key != draft_.key_list.root_key) {
       ZENITH_RETURN_IF_ERROR(CheckRootKeyIsNew(list.root_key));
     }
+    ZENITH_RETURN_IF_ERROR(
+        CheckFormerRootKeysStayInReach(bytes, std::bind_front(&RevisionBuilder::LoadObject, this)));
     // Releases before 0.3.0 omit the lines that they do not know when they change keys.
     if (list.replicas != draft_.key_list.replicas &&
         list.replicas.serial <= draft_.key_list.replicas.serial) {

@@ -48,7 +48,8 @@ std::vector<PrivateKey> SigningKeys::GetKeys() const {
 }
 
 StatusOr<PrivateKey> SigningKeys::SelectKey(const KeyList& key_list) {
-  LoadFiles().IgnoreError();  // The keys of a file that has become unreadable stay in memory.
+  // The keys of a file that has become unreadable stay in memory.
+  const Status load_status = LoadFiles();
   const std::vector<PrivateKey> keys = GetKeys();
   for (auto listed = key_list.signing_keys.rbegin(); listed != key_list.signing_keys.rend();
        ++listed) {
@@ -56,8 +57,9 @@ StatusOr<PrivateKey> SigningKeys::SelectKey(const KeyList& key_list) {
     if (key != keys.end()) return *key;
   }
   return FailedPreconditionError(
-      "none of the origin's --key files holds a signing key of key list {} of repository {}",
-      key_list.number, key_list.repository_name);
+      "none of the origin's --key files holds a signing key of key list {} of repository {}{}{}",
+      key_list.number, key_list.repository_name, load_status.ok() ? "" : ": ",
+      GetMessage(load_status));
 }
 
 }  // namespace zenith

@@ -76,7 +76,7 @@ Status CopyService::CopyObjects(std::vector<ObjectRef> objects) {
   uint64_t byte_count = 0;
   for (const ObjectRef& object : objects) byte_count += object.size;
   // An upload that is never committed must not keep this replica from confirming others.
-  ZENITH_RETURN_IF_ERROR(CheckSpaceForUpload(repository_, byte_count, "replica"));
+  ZENITH_RETURN_IF_ERROR(CheckSpaceForUpload(repository_, objects.size(), byte_count, "replica"));
   ZENITH_ASSIGN_OR_RETURN(const std::shared_ptr<Fetcher> fetcher, GetFetcher());
   const std::stop_callback on_stop(stop_token_, [&] { fetcher->Stop(); });
   const auto copy_object = [&](size_t index) -> Status {

@@ -104,8 +104,17 @@ Status VerifySigner(const PublicKey& signer, std::string_view manifest_text,
   if (head == nullptr || absl::IsUnauthenticated(offered.status())) {
     ZENITH_RETURN_IF_ERROR(offered.status());
   } else {
-    ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest current,
-                            VerifyHeadManifest(repository, *head, trusted_root, loader));
+    StatusOr<VerifiedManifest> stored = VerifyHeadManifest(repository, *head, trusted_root, loader);
+    if (absl::IsUnauthenticated(stored.status()) && offered.ok()) {
+      // The head may predate the rotation to `trusted_root`. The offer must verify under both keys.
+      const PublicKey& stored_root = head->key_list.root_key;
+      ZENITH_RETURN_IF_ERROR(VerifyManifest(manifest_text, stored_root, nullptr, loader).status());
+      if (!offered->key_list.HasSigningKey(signer)) {
+        return MakeUnlistedKeyError(signer, offered->key_list);
+      }
+      stored = VerifyHeadManifest(repository, *head, stored_root, loader);
+    }
+    ZENITH_ASSIGN_OR_RETURN(const VerifiedManifest current, std::move(stored));
     // The origin may be behind, or ahead by more key lists than an offer includes.
     if (current.key_list.HasSigningKey(signer) && !current.IsRevoked(signer)) return OkStatus();
     ZENITH_RETURN_IF_ERROR(offered.status());

@@ -109,6 +109,21 @@ TEST_F(EpochOfferTest, EmptyReplicaFollowsRotationsOfTheRootKey) {
   EXPECT_OK(VerifyOfferOf(key));
 }
 
+TEST_F(EpochOfferTest, ReplicaWhoseHeadPredatesItsTrustedKeyAcceptsOffers) {
+  ASSERT_OK(replica_->Commit(origin_->GetHead()->text, publisher_.GetSyncOptions()));
+  const PrivateKey new_root = PrivateKey::Generate();
+  const PrivateKey new_key = PrivateKey::Generate();
+  const auto verify_offer_of = [&](const PrivateKey& key) {
+    const std::string message = EncodeEpochOffer(offer_, *origin_, key).value();
+    return VerifyEpochOffer(message, *replica_, new_root.public_key()).status();
+  };
+  EXPECT_FALSE(verify_offer_of(publisher_.signing_key()).ok()) << "before the rotation";
+  ChangeKeys(*origin_, new_root, new_key, &publisher_.root_key());
+  EXPECT_OK(verify_offer_of(new_key));
+  EXPECT_THAT(verify_offer_of(publisher_.signing_key()),
+              HasError(StatusCode::kUnauthenticated, "not a signing key"));
+}
+
 TEST_F(EpochOfferTest, RefusesOfferWithTooManyValuesBeforeParsingIt) {
   std::string payload = "[{}";
   for (int index = 0; index < 100'000; ++index) payload += ",{}";

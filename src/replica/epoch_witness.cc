@@ -15,6 +15,24 @@ std::string GetWitnessPath(const replication::NodeRecord& record) {
   return fmt::format("/dev/shm/zenith-epoch-{}", ComputeHash(record.default_name));
 }
 
+// Replicas of several repositories have one name if they listen on one port of different addresses.
+// So each also has a witness of its own. It counts only while another repository's replica has been
+// the last to write the shared one, because 0.5.0 updates only that.
+std::string GetRepositoryId(const replication::NodeRecord& record) {
+  if (!record.repository || !record.repository->first_key_list) return "";
+  return record.repository->first_key_list->ToHex();
+}
+
+std::string GetOwnWitnessPath(const replication::NodeRecord& record) {
+  return fmt::format("{}-{}", GetWitnessPath(record), GetRepositoryId(record));
+}
+
+// Its target is the writer's repository id, a space, and the target that it gave the shared
+// witness.
+std::string GetLastWriterPath(const replication::NodeRecord& record) {
+  return GetWitnessPath(record) + "-writer";
+}
+
 // The target of a symlink, which is written at once and takes no page.
 std::string FormatWitness(const Epoch& epoch) {
   return fmt::format("{}-{}", epoch.id, epoch.limit);
@@ -43,16 +61,36 @@ std::string ReadWitness(const std::string& path) {
   return std::filesystem::read_symlink(path, error);
 }
 
+bool IsWitnessOfAnotherRepository(const replication::NodeRecord& record) {
+  const std::string id = GetRepositoryId(record);
+  std::error_code error;
+  if (id.empty() || !std::filesystem::is_symlink(GetWitnessPath(record), error)) return false;
+  const std::string target = ReadWitness(GetWitnessPath(record));
+  if (target.empty()) return true;  // Another user has written it, so this one cannot.
+  const std::string writer = ReadWitness(GetLastWriterPath(record));
+  return writer.ends_with(" " + target) && !writer.starts_with(id);
+}
+
 }  // namespace
 
 void UpdateEpochWitness(const replication::NodeRecord& record) {
   if (record.default_name.empty() || (record.is_witnessed && HasEpochWitness(record))) return;
-  WriteWitness(GetWitnessPath(record),
-               record.is_witnessed && record.epoch ? FormatWitness(*record.epoch) : "");
+  const bool has_witness = record.is_witnessed && record.epoch;
+  // A removal would also invalidate the witness of another repository's replica.
+  const std::string target = has_witness ? FormatWitness(*record.epoch) : "none";
+  if (const std::string id = GetRepositoryId(record); !id.empty()) {
+    WriteWitness(GetOwnWitnessPath(record), has_witness ? target : "");
+    WriteWitness(GetLastWriterPath(record), fmt::format("{} {}", id, target));
+  } else {
+    WriteWitness(GetLastWriterPath(record), "");
+  }
+  WriteWitness(GetWitnessPath(record), target);
 }
 
 bool HasEpochWitness(const replication::NodeRecord& record) {
-  return record.epoch && ReadWitness(GetWitnessPath(record)) == FormatWitness(*record.epoch);
+  const std::string path =
+      IsWitnessOfAnotherRepository(record) ? GetOwnWitnessPath(record) : GetWitnessPath(record);
+  return record.epoch && ReadWitness(path) == FormatWitness(*record.epoch);
 }
 
 void UpdateRevisionWitness(const Repository& repository) {

@@ -8,8 +8,8 @@
 
 namespace zenith {
 
-// Stores the witness of `record` if `record.is_witnessed`, and otherwise removes the replica's. A
-// failure leaves no witness that this user would accept.
+// Stores the witness of `record` if `record.is_witnessed`, and otherwise invalidates the replica's.
+// A failure leaves no witness that this user would accept.
 void UpdateEpochWitness(const replication::NodeRecord& record);
 
 bool HasEpochWitness(const replication::NodeRecord& record);

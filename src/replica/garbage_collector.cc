@@ -306,7 +306,7 @@ StatusOr<CollectReport> RunCollector(Repository* repository, const CollectOption
                                      const std::stop_token& stop_token, const ExpiryPlan* plan) {
   static Counter& removed_bytes =
       GetCounter("zenith_gc_removed_bytes_total", "Bytes deleted by garbage collection.");
-  const StatusOr<FileDescriptor> lock = LockFile(repository->state_directory() + "/gc.lock");
+  const StatusOr<FileDescriptor> lock = LockFile(repository->GetCollectionLockPath());
   if (absl::IsFailedPrecondition(lock.status())) {
     return FailedPreconditionError("another garbage collection is running");
   }

@@ -105,6 +105,7 @@ bool HasNeverRun(const Repository& repository) {
 }
 
 Status WriteNodeRecord(const Repository& repository, const NodeRecord& record) {
+  const MutexLock lock(repository.record_mutex());
   ZENITH_RETURN_IF_ERROR(WriteFileDurably(repository.file_system(),
                                           GetStatePath(repository, "epoch"),
                                           replication::EncodeNodeRecord(record)));

@@ -1,6 +1,5 @@
 #include "replica/replica_server.h"
 
-#include <atomic>
 #include <filesystem>
 #include <thread>
 
@@ -12,7 +11,7 @@
 #include "replica/copy_service.h"
 #include "replica/decay_detector.h"
 #include "replica/epoch_offer_message.h"
-#include "replica/garbage_collector.h"
+#include "replica/full_disk_collector.h"
 #include "replica/heartbeat_message.h"
 #include "replica/machine_driver.h"
 #include "replica/replica_collector.h"
@@ -206,61 +205,11 @@ class ReplicaServerImpl final : public ReplicaServer {
   bool CanCollectGarbage() const {
     const FollowerProgress progress = follower_.GetProgress();
     return repository_->GetHead() != nullptr &&
-           (progress.is_disk_full || (IsServing() && progress.lag < std::chrono::seconds(1)));
+           (synchronizer_.IsDiskFull() || (IsServing() && progress.lag < std::chrono::seconds(1)));
   }
 
-  // Returns nullopt unless the upstream at `url` has a newer manifest in which revisions of the
-  // head have expired, and the head stays the same.
-  std::optional<StatusOr<CollectReport>> CollectExpiredAt(const std::string& url) {
-    const auto head = repository_->GetHead();
-    const std::string text = http_
-                                 ->FetchBody({.url = url + std::string(kManifestUrlPath),
-                                              .max_response_bytes = kMaxManifestBytes},
-                                             stop_token_)
-                                 .value_or("");
-    const auto revisions = synchronizer_.ListExpiredRevisions(text, url);
-    if (!revisions.ok() || revisions->empty()) return std::nullopt;
-    const auto fetcher =
-        Fetcher::Create(MakeBulkFetcherOptions({url}, options_.parallel_request_count));
-    if (!fetcher.ok()) return fetcher.status();
-    const std::stop_callback on_stop(stop_token_, [&] { (*fetcher)->Stop(); });
-    const auto load_object = [&](const ObjectRef& object) { return (*fetcher)->GetObject(object); };
-    const auto withhold_head = [&] {
-      LogWarning(
-          "the disk is full: deleting {} expired revisions, and serving no manifest until the next "
-          "one",
-          revisions->size());
-      service_.WithholdManifest(head->text);
-      has_reduced_head_ = true;
-      WriteFileDurably(repository_->file_system(), reduced_head_path_, "").IgnoreError();
-    };
-    StatusOr<CollectReport> report = CollectExpiredRevisions(
-        repository_.get(),
-        {head, *revisions, DecodeManifest(text).value_or(Manifest()), load_object, withhold_head},
-        stop_token_);
-    if (absl::IsAborted(report.status())) return std::nullopt;
-    return report;
-  }
-
-  // A replica learns of an expiry by adopting a manifest, for which a full disk has no space.
   StatusOr<CollectReport> CollectOnRequest(const CollectOptions& options) {
-    if (!options.dry_run && options.grace_period == Duration(0) &&
-        follower_.GetProgress().is_disk_full) {
-      for (const std::string& url : upstreams_.ListUrls()) {
-        if (auto report = CollectExpiredAt(url)) return *std::move(report);
-      }
-    }
-    return CollectGarbage(repository_.get(), options, stop_token_);
-  }
-
-  void HandleNewHead() {
-    // A collection could not mark from the incomplete manifest during its grace period.
-    if (has_reduced_head_.exchange(false) &&
-        repository_->retired_manifests().RemoveBefore(MonotonicTime::max()).ok()) {
-      repository_->file_system().RemoveFile(reduced_head_path_).IgnoreError();
-      repository_->file_system().SyncDirectory(repository_->state_directory()).IgnoreError();
-    }
-    service_.NotifyHeadChanged();
+    return full_disk_collector_.CollectGarbage(options, upstreams_.ListUrls());
   }
 
   void ReportProgress() {
@@ -393,10 +342,6 @@ class ReplicaServerImpl final : public ReplicaServer {
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
   const std::string instance_ = GenerateNonce();
-  // The file marks a full replica that has deleted the expired revisions of its manifest.
-  const std::string reduced_head_path_ = repository_->state_directory() + "/reduced-head";
-  std::atomic<bool> has_reduced_head_ =
-      !absl::IsNotFound(repository_->file_system().GetFileInfo(reduced_head_path_).status());
 
   std::string epoch_origin_url_;  // As of the last UpdateUpstreams, whose calls do not overlap.
   Mutex progress_mutex_;          // Keeps the reports of several upstreams in order.
@@ -427,9 +372,10 @@ class ReplicaServerImpl final : public ReplicaServer {
   Synchronizer synchronizer_{
       repository_.get(),
       {.trusted_root = options_.trusted_root,
+       .refuses_superseded_key_changes = true,
        .parallel_request_count = options_.parallel_request_count,
        .stop_token = stop_token_,
-       .on_head_changed = [this] { HandleNewHead(); },
+       .on_head_changed = [this] { full_disk_collector_.HandleNewHead(); },
        .check_objects = std::bind_front(&ReplicaServerImpl::RepairBeforeAdoption, this)}};
   ObjectRepairer repairer_{repository_.get(),
                            http_.get(),
@@ -444,6 +390,8 @@ class ReplicaServerImpl final : public ReplicaServer {
                              [this] { return IsServing(); },
                              [this](NodeStatus& status) { AddStatus(status); },
                              [this] { return options_.replica_key; }};
+  FullDiskCollector full_disk_collector_{repository_.get(), &synchronizer_, &service_, http_.get(),
+                                         stop_token_};
   Scrubber scrubber_{repository_.get(), &repairer_, options_.scrub_interval, stop_token_};
   UpstreamFollower follower_{&synchronizer_,
                              &service_.timestamps(),

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <array>
@@ -84,6 +85,36 @@ std::optional<Hash> FindFirstKeyList(ObjectStore& objects, const ObjectRef& newe
   }
 }
 
+// Fails unless the objects leave `reserve_percent` of the disk's reserves of bytes and inodes.
+Status CheckReserves(const Repository& repository, uint64_t object_count, uint64_t byte_count,
+                     uint64_t reserve_percent, std::string_view role) {
+  constexpr uint64_t kMaxReservedBytes = 256 * kMiB;
+  constexpr uint64_t kMinReservedInodeCount = 128;
+  constexpr uint64_t kMaxReservedInodeCount = 16'384;
+  ZENITH_ASSIGN_OR_RETURN(const DiskSpace space,
+                          repository.file_system().GetDiskSpace(repository.directory()));
+  const uint64_t reserved_bytes =
+      std::min(kMaxReservedBytes, space.total_bytes / 50) * reserve_percent / 100;
+  if (space.available_bytes < byte_count + reserved_bytes) {
+    return ResourceExhaustedError(
+        "no space left on the {}'s disk: an upload needs {}, and of the {} that are free, {} are "
+        "reserved for commits",
+        role, FormatByteSize(byte_count), FormatByteSize(space.available_bytes),
+        FormatByteSize(reserved_bytes));
+  }
+  struct statvfs info {};
+  // A file system that allocates inodes dynamically reports none.
+  if (statvfs(repository.directory().c_str(), &info) != 0 || info.f_files == 0) return OkStatus();
+  const uint64_t reserved_count =
+      std::clamp<uint64_t>(info.f_files / 50, kMinReservedInodeCount, kMaxReservedInodeCount) *
+      reserve_percent / 100;
+  if (info.f_favail >= object_count + reserved_count) return OkStatus();
+  return ResourceExhaustedError(
+      "no space left on the {}'s disk: an upload needs {} inodes, and of the {} that are free, {} "
+      "are reserved for commits",
+      role, object_count, info.f_favail, reserved_count);
+}
+
 }  // namespace
 
 const std::vector<Reference>* CheckedCatalogs::FindShards(const Reference& reference,
@@ -125,6 +156,8 @@ Status Repository::CreateLayout() {
     return FailedPreconditionError("repository {} is in use by another process", Quote(directory_));
   }
   ZENITH_ASSIGN_OR_RETURN(lock_, std::move(lock));
+  // A collection must be able to start on a disk without free inodes.
+  LockFile(GetCollectionLockPath()).IgnoreError();
   if (is_new) ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_ + "/.."));
   // A killed process may have renamed a manifest or an epoch without making that durable.
   ZENITH_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
@@ -379,6 +412,11 @@ Status Repository::Commit(std::string_view manifest_text, const RepositoryCommit
 
   ZENITH_ASSIGN_OR_RETURN(std::shared_ptr<const RepositoryHead> head, MakeHead(manifest_text));
   const std::shared_ptr<const RepositoryHead> previous = GetHead();
+  std::optional<MutexLock> record_lock;
+  if (options.check_head && previous != nullptr && previous->key_list != head->key_list) {
+    record_lock.emplace(record_mutex_);
+    ZENITH_RETURN_IF_ERROR(options.check_head(*head));
+  }
   if (previous == nullptr || previous->text != manifest_text) {
     if (previous != nullptr) ZENITH_RETURN_IF_ERROR(retired_manifests_.Add(previous->text));
     ZENITH_RETURN_IF_ERROR(ReplaceManifest(file_system_, manifest_path_, manifest_text));
@@ -412,18 +450,13 @@ StatusOr<std::optional<Manifest>> Repository::ReadStoredManifest() const {
   return manifest.ok() ? std::optional(*std::move(manifest)) : std::nullopt;
 }
 
-Status CheckSpaceForUpload(const Repository& repository, uint64_t byte_count,
+Status CheckSpaceForUpload(const Repository& repository, uint64_t object_count, uint64_t byte_count,
                            std::string_view role) {
-  constexpr uint64_t kMaxReservedBytes = 256 * kMiB;
-  ZENITH_ASSIGN_OR_RETURN(const DiskSpace space,
-                          repository.file_system().GetDiskSpace(repository.directory()));
-  const uint64_t reserved_bytes = std::min(kMaxReservedBytes, space.total_bytes / 50);
-  if (space.available_bytes >= byte_count + reserved_bytes) return OkStatus();
-  return ResourceExhaustedError(
-      "no space left on the {}'s disk: an upload needs {}, and of the {} that are free, {} are "
-      "reserved for commits",
-      role, FormatByteSize(byte_count), FormatByteSize(space.available_bytes),
-      FormatByteSize(reserved_bytes));
+  return CheckReserves(repository, object_count, byte_count, /*reserve_percent=*/100, role);
+}
+
+Status CheckSpaceForAddition(const Repository& repository) {
+  return CheckReserves(repository, 0, 0, /*reserve_percent=*/50, "origin");
 }
 
 }  // namespace zenith

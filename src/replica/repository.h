@@ -51,6 +51,9 @@ struct RepositoryCommitOptions {
   bool ignore_irreparable_objects = false;
   // If set, runs once the new objects are stored. Its error prevents the commit.
   std::function<Status(const Manifest&)> check_objects;
+  // If set, runs under record_mutex() just before a manifest with another key list is stored. Its
+  // error prevents that.
+  std::function<Status(const RepositoryHead&)> check_head;
   // The commit reads nothing for these, unless a purge or a corruption has outdated them.
   const CheckedCatalogs* checked_catalogs = nullptr;
 };
@@ -75,8 +78,11 @@ class Repository {
 
   // The file that names the last inventory that a purge has swept. A restore removes it.
   std::string GetPurgeRecordPath() const { return state_directory_ + "/purge-inventory"; }
+  std::string GetCollectionLockPath() const { return state_directory_ + "/gc.lock"; }
 
   Mutex& purge_sweep_mutex() { return purge_sweep_mutex_; }  // Held during a purge's sweep.
+  // Held during a write of the node record, and from a commit's `check_head` until its end.
+  Mutex& record_mutex() const { return record_mutex_; }
   // Makes PurgeSweeper run again, because a pack of the purge list may have been stored since.
   void RequestPurgeSweep() { ++purge_sweep_request_count_; }
   uint64_t purge_sweep_request_count() const { return purge_sweep_request_count_; }
@@ -157,14 +163,18 @@ class Repository {
 
   Mutex purge_sweep_mutex_;
   Mutex commit_mutex_;
+  mutable Mutex record_mutex_;
   mutable Mutex head_mutex_;
   std::shared_ptr<const RepositoryHead> head_ ABSL_GUARDED_BY(head_mutex_);
   std::pair<std::shared_future<void>, MonotonicTime> startup_check_ ABSL_GUARDED_BY(head_mutex_);
 };
 
-// Fails unless `byte_count` of uploads leave enough space on the disk of `role` for rm and gc to
-// commit.
-Status CheckSpaceForUpload(const Repository& repository, uint64_t byte_count,
+// Fails unless `object_count` uploads with `byte_count` together leave enough space and inodes on
+// the disk of `role` for rm and gc to commit.
+Status CheckSpaceForUpload(const Repository& repository, uint64_t object_count, uint64_t byte_count,
                            std::string_view role);
+// For an origin's commit that adds to the tree, which needs space even without an upload. It may
+// use half of what uploads leave.
+Status CheckSpaceForAddition(const Repository& repository);
 
 }  // namespace zenith

@@ -171,6 +171,25 @@ StatusOr<std::optional<VerifiedManifest>> Synchronizer::VerifyCandidate(
   return std::nullopt;
 }
 
+// A replica with signing keys that the origin of its epoch has lost would refuse that origin for
+// good. The check and the commit exclude a write of the record, so each acknowledgement of an epoch
+// either reports the change or prevents it.
+Status Synchronizer::CheckKeyChangeIsCurrent(const RepositoryHead& next) {
+  const Manifest& manifest = next.manifest;
+  const auto head = repository_.GetHead();
+  if (!options_.refuses_superseded_key_changes || manifest.revision <= head->manifest.revision ||
+      next.key_list.signing_keys == head->key_list.signing_keys ||
+      !HasLostKeyList(manifest, repository_, {}).value_or(false)) {
+    return OkStatus();
+  }
+  const MutexLock lock(key_list_mutex_);
+  if (manifest.key_list == confirmed_key_list_) return OkStatus();
+  ignored_key_list_ = manifest.key_list;
+  return UnavailableError(
+      "it changes the signing keys, and the origin of a later epoch has another key list; if that "
+      "origin has lost the change, repeat it");
+}
+
 std::optional<ObjectRef> Synchronizer::GetIgnoredKeyList() const {
   const MutexLock lock(key_list_mutex_);
   return ignored_key_list_;
@@ -212,12 +231,14 @@ Status Synchronizer::FetchAndCommit(std::string_view manifest_text) {
   };
   const bool has_changed = previous_head == nullptr || previous_head->text != manifest_text;
   ZENITH_RETURN_IF_ERROR(repository_.Commit(
-      manifest_text, {.fetch_object = fetch_object,
-                      .thread_count = options_.parallel_request_count,
-                      .stop_token = options_.stop_token,
-                      .ignore_lost_objects = fallback_loader_ != nullptr,
-                      .ignore_irreparable_objects = options_.check_objects != nullptr,
-                      .check_objects = has_changed ? options_.check_objects : nullptr}));
+      manifest_text,
+      {.fetch_object = fetch_object,
+       .thread_count = options_.parallel_request_count,
+       .stop_token = options_.stop_token,
+       .ignore_lost_objects = fallback_loader_ != nullptr,
+       .ignore_irreparable_objects = options_.check_objects != nullptr,
+       .check_objects = has_changed ? options_.check_objects : nullptr,
+       .check_head = std::bind_front(&Synchronizer::CheckKeyChangeIsCurrent, this)}));
   if (has_changed) {
     const MutexLock lock(missing_object_mutex_);
     missing_object_.reset();
@@ -258,8 +279,10 @@ Status Synchronizer::SyncTo(std::string_view manifest_text,
   const bool has_lost_change = candidate->HasLostKeyChange();
   if (has_lost_change) ZENITH_RETURN_IF_ERROR(RecordLostKeyChanges(repository_, *candidate));
   fetcher_->sources().ReportReplicaRevision(static_cast<int>(source_index), manifest.revision);
-  ZENITH_RETURN_IF_ERROR(AddContext(FetchAndCommit(manifest_text),
-                                    fmt::format("cannot sync to revision {}", manifest.revision)));
+  const Status status = FetchAndCommit(manifest_text);
+  is_disk_full_ = absl::IsResourceExhausted(status);
+  ZENITH_RETURN_IF_ERROR(
+      AddContext(status, fmt::format("cannot sync to revision {}", manifest.revision)));
   return has_lost_change ? OkStatus() : RecordLostKeyChanges(repository_, *candidate);
 }
 

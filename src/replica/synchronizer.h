@@ -1,6 +1,7 @@
 // Brings a repository up to a manifest that another node offers.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -30,6 +31,8 @@ struct SynchronizerOptions {
   std::vector<PublicKey> own_signing_keys;
   std::vector<std::string> extra_source_urls;  // Of objects, after those that each call names.
   bool stripes_first_sync = false;             // An empty repository uses all sources at once.
+  // For a replica. An origin's recovery adopts such a change despite its own proposal.
+  bool refuses_superseded_key_changes = false;
   int parallel_request_count = kDefaultParallelRequestCount;
   std::stop_token stop_token;
   // Called after each commit.
@@ -85,12 +88,16 @@ class Synchronizer {
   // returns kNotFound, the object counts as lost, and the sync commits without it.
   void SetFallbackLoader(ObjectLoader loader);
 
+  // Whether the last SyncTo of a newer manifest has failed for lack of space.
+  bool IsDiskFull() const { return is_disk_full_; }
+  int parallel_request_count() const { return options_.parallel_request_count; }
+
   // Returns an object that no source delivered, unless the manifest has changed since. Never
   // blocks.
   std::optional<Hash> GetMissingObject() const;
 
-  // Returns the key list of the last voiding manifest that an epoch has superseded, unless the
-  // stored key list has changed since. After ConfirmKeyList, no epoch supersedes `key_list`.
+  // Returns the key list of the last change of signing keys that an epoch has superseded, unless
+  // the stored key list has changed since. After ConfirmKeyList, no epoch supersedes `key_list`.
   std::optional<ObjectRef> GetIgnoredKeyList() const;
   void ConfirmKeyList(const ObjectRef& key_list);
 
@@ -104,11 +111,13 @@ class Synchronizer {
   StatusOr<std::optional<VerifiedManifest>> VerifyCandidate(
       std::string_view manifest_text, const Manifest& manifest,
       std::span<const EpochHistory> peer_histories) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Status CheckKeyChangeIsCurrent(const RepositoryHead& next);
   Status VerifyManifestOf(const std::string& url, const NodeStatus& status);
   Status FetchAndCommit(std::string_view manifest_text) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Repository& repository_;
   const SynchronizerOptions options_;
+  std::atomic<bool> is_disk_full_ = false;
 
   Mutex mutex_;
   std::vector<std::string> source_urls_ ABSL_GUARDED_BY(mutex_);

@@ -4,6 +4,7 @@
 #include "base/testing/temporary_directory.h"
 #include "http/protocol.h"
 #include "http/server.h"
+#include "replica/record_file.h"
 #include "replica/testing/test_publisher.h"
 
 namespace zenith {
@@ -43,6 +44,49 @@ TEST(SynchronizerTest, CancellationEndsOnlyOneSyncAndReportsNoMissingObject) {
   EXPECT_EQ(synchronizer.GetMissingObject(), std::nullopt);
   EXPECT_OK(synchronizer.SyncTo(manifest, {server->url()}, 0));
   EXPECT_OK(VerifyHead(*repository));
+}
+
+TEST(SynchronizerTest, ReplicaDropsAKeyChangeIfItStoresALaterEpochDuringTheSync) {
+  TestPublisher publisher;
+  const TemporaryDirectory directory;
+  const auto repository = Repository::Open(&GetRealFileSystem(), directory.GetPath("r")).value();
+  ASSERT_OK(repository->Commit(publisher.Publish({}), publisher.GetSyncOptions()));
+  const auto head = repository->GetHead();
+  const PrivateKey next_key = PrivateKey::Generate();
+  KeyList list = head->key_list;
+  Manifest manifest = head->manifest;
+  list.number = ++manifest.key_list_number;
+  list.previous = manifest.key_list;
+  list.signing_keys = {next_key.public_key()};
+  manifest.key_list =
+      WriteObject(publisher.objects().GetWriter(), EncodeKeyList(list, publisher.root_key()))
+          .value();
+  ++manifest.revision;
+  const std::string rotation = EncodeManifest(manifest, next_key);
+
+  const auto objects = publisher.objects().GetObjects();
+  const auto handle_request = [&](const HttpRequest& request, const HttpResponder& responder) {
+    const Hash hash = ParseObjectUrlPath(request.path).value_or(ObjectUrlPath()).hash;
+    responder.Send({200, {}, HttpBody::FromString(objects.at(hash))});
+  };
+  const auto server =
+      HttpServer::Start({.listen_address = {"127.0.0.1", 0}}, handle_request).value();
+  const auto store_epoch = [&](const Manifest&) {
+    return WriteNodeRecord(*repository,
+                           {.role = replication::Role::kReplica,
+                            .epoch = Epoch{.id = 1, .first_revision = 1001, .limit = 2000},
+                            .key_list = head->manifest.key_list.hash});
+  };
+  Synchronizer synchronizer(repository.get(), {.trusted_root = publisher.root_key().public_key(),
+                                               .refuses_superseded_key_changes = true,
+                                               .check_objects = store_epoch});
+  EXPECT_THAT(synchronizer.SyncTo(rotation, {server->url()}, 0),
+              HasError(StatusCode::kUnavailable, "changes the signing keys"));
+  EXPECT_EQ(repository->GetHead(), head);
+  ASSERT_EQ(synchronizer.GetIgnoredKeyList(), manifest.key_list);
+  synchronizer.ConfirmKeyList(manifest.key_list);
+  EXPECT_OK(synchronizer.SyncTo(rotation, {server->url()}, 0));
+  EXPECT_EQ(repository->GetHead()->text, rotation);
 }
 
 TEST(SynchronizerTest, ServerMayStopAtAnyTimeOfACancelledSync) {

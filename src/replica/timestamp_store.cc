@@ -78,6 +78,12 @@ void TimestampStore::IssueTimestamp(const std::vector<PrivateKey>& keys, Duratio
   }
 }
 
+bool TimestampStore::IsFileWritable(Duration timeout) const {
+  const MutexLock lock(mutex_);
+  return !has_write_failed_ &&
+         (!write_start_time_ || GetMonotonicTime() - *write_start_time_ < timeout);
+}
+
 void TimestampStore::WriteChanges(const std::stop_token& stop_token) {
   LogThrottle log_throttle;
   MutexLock lock(mutex_);
@@ -85,10 +91,13 @@ void TimestampStore::WriteChanges(const std::stop_token& stop_token) {
     return bytes_ != written_bytes_;
   })) {
     const std::string bytes = written_bytes_ = bytes_;
+    write_start_time_ = GetMonotonicTime();
     lock.unlock();
     const Status status = WriteFileDurably(GetRealFileSystem(), path_, bytes);
     if (log_throttle.ShouldLog(status)) LogWarning("{}", status);
     lock.lock();
+    has_write_failed_ = !status.ok();
+    write_start_time_.reset();
   }
 }
 

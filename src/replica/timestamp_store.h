@@ -36,6 +36,9 @@ class TimestampStore {
   // the key list permits one of `keys`.
   void IssueTimestamp(const std::vector<PrivateKey>& keys, Duration age);
 
+  // False if the last write of the file has failed, or the current one has lasted for `timeout`.
+  bool IsFileWritable(Duration timeout) const;
+
  private:
   void RecordIssueTime(int64_t unix_seconds) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void WriteChanges(const std::stop_token& stop_token);
@@ -50,6 +53,8 @@ class TimestampStore {
   TimestampSelector selector_ ABSL_GUARDED_BY(mutex_);
   std::string bytes_ ABSL_GUARDED_BY(mutex_);
   std::string written_bytes_ ABSL_GUARDED_BY(mutex_);
+  bool has_write_failed_ ABSL_GUARDED_BY(mutex_) = false;
+  std::optional<MonotonicTime> write_start_time_ ABSL_GUARDED_BY(mutex_);
   std::condition_variable_any changed_;
   std::jthread writer_;
 };

@@ -68,7 +68,6 @@ FollowerProgress UpstreamFollower::GetProgress() const {
   for (const Upstream& upstream : upstreams_) {
     if (std::ranges::count(urls, upstream.status.url) == 0) continue;
     progress.has_tried_every_upstream &= upstream.has_been_tried;
-    progress.is_disk_full |= upstream.is_disk_full;
     progress.is_origin_unreachable |=
         upstream.status.url == origin_url_ && !upstream.has_served_manifest;
     // An upstream causes no lag once `reached_revision_` covers its revision, whichever upstream
@@ -156,7 +155,6 @@ void UpstreamFollower::RecordAttempt(size_t index, bool has_served_manifest, con
   Upstream& upstream = upstreams_[index];
   upstream.has_been_tried = true;
   upstream.has_served_manifest = has_served_manifest;
-  upstream.is_disk_full = absl::IsResourceExhausted(result);
   const std::string previous_error = std::exchange(upstream.status.error, GetMessage(result));
   lock.unlock();
   if (result.ok() && !previous_error.empty()) LogInfo("upstream {} works again", GetUrl(index));

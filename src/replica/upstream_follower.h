@@ -32,7 +32,6 @@ struct FollowerProgress {
   bool has_reached_copy = false;
   std::string origin_url;              // The upstream that has last answered as an origin, if any.
   bool is_origin_unreachable = false;  // The last poll of `origin_url` has returned no manifest.
-  bool is_disk_full = false;           // The last sync from some upstream failed for that reason.
   Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
   std::vector<PeerStatus> upstreams;
 };
@@ -62,7 +61,6 @@ class UpstreamFollower {
     PeerStatus status;
     bool has_been_tried = false;
     bool is_poll_requested = false;
-    bool is_disk_full = false;
     bool has_served_manifest = false;  // In response to the last poll.
     std::optional<MonotonicTime> lag_start_time;
     LogThrottle log_throttle;  // Only the upstream's own thread uses it.

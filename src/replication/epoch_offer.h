@@ -10,7 +10,7 @@ namespace zenith {
 
 // Far above any real revision number, and low enough for every JSON reader and for any addition.
 inline constexpr uint64_t kMaxEpochLimit = uint64_t{1} << 52;
-// Whoever steals a signing key cannot use up the revision numbers with a few requests.
+// Per offer. Whoever steals a signing key cannot use up the revision numbers with a few requests.
 inline constexpr uint64_t kMaxLimitIncrease = uint64_t{1} << 24;
 
 struct EpochOffer {

@@ -52,6 +52,7 @@ StatusOr<DecodedNodeRecord> DecodeFields(const nlohmann::json& value) {
   value.at("discovered_urls").get_to(record.discovered_urls);
   ZENITH_ASSIGN_OR_RETURN(record.replica_keys, DecodeReplicaKeys(value));
   record.own_lifetime_seconds = DecodeOptionalNumber(value.value("own_lifetime", nlohmann::json()));
+  record.replica_names_limit = DecodeNumber(value.value("replica_names_limit", nlohmann::json(0U)));
   return DecodedNodeRecord{record};
 }
 
@@ -70,6 +71,7 @@ std::string EncodeNodeRecord(const NodeRecord& record) {
                           // 0.5.0 needs this member.
                           {"reached_quorum", !record.discovered_urls.empty()}};
   if (record.own_lifetime_seconds) value["own_lifetime"] = *record.own_lifetime_seconds;
+  if (record.replica_names_limit > 0) value["replica_names_limit"] = record.replica_names_limit;
   if (record.key_list) value["key_list"] = record.key_list->ToHex();
   if (!record.origin_url.empty()) value["origin_url"] = record.origin_url;
   if (!record.followed_origins.empty()) value["followed_origins"] = record.followed_origins;

@@ -66,6 +66,8 @@ struct NodeRecord {
   // the origin confirmed it alone, or if more disks are old than the fault assumption allows.
   uint64_t confirmed_revision = 0;
   bool requires_signatures = false;
+  uint64_t replica_names_limit =
+      0;  // Of the latest epoch from which it has copied `replica_names`.
   std::optional<PendingReview> review;
   // That of its own manifest, from the adoption of revisions under review until its next commit.
   std::optional<uint64_t> own_lifetime_seconds;

@@ -66,6 +66,15 @@ Status Recovery::HandleStatuses() {
     YieldToSuccessor(origin_, transition_, successor->url, successor->status);
     return OkStatus();
   }
+  // Right after a crash, the heartbeat may be one of this server's previous process.
+  if (const NodeResponse* holder = FindHeartbeatOfOwnEpoch(origin_)) {
+    if (state_.start_time - origin_.start_time < 2 * kMaxHeartbeatGap) {
+      state_.is_behind = true;
+      return UnavailableError("another process may still run with the epoch of this directory");
+    }
+    YieldToSuccessor(origin_, transition_, holder->url, holder->status);
+    return OkStatus();
+  }
   // Any web server may answer at the URL of a removed replica.
   for (const auto& [url, error] : state_.query.rejections) {
     if (absl::IsUnauthenticated(error) || std::ranges::count(state_.lists.configured(), url) > 0)
@@ -76,6 +85,7 @@ Status Recovery::HandleStatuses() {
     state_.rejections.erase(url);
     for (const std::string& other_url : other_urls) state_.rejections.erase(other_url);
     state_.is_behind |= status.revision > GetHeadRevision();
+    state_.has_seen_origin_url |= !status.origin_url.empty();
     const std::optional<Epoch>& epoch = status.epoch;
     if (epoch && state_.proposal && epoch->id == state_.proposal->id) continue;
     state_.lists.AddRecord(epoch, status.replica_urls);

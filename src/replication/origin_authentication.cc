@@ -31,6 +31,17 @@ Status CheckName(const NodeRecord& record, const std::string& url, const NodeSta
       Quote(status.name), Quote(bound->second), url);
 }
 
+// A URL that has left the list may be bound to another replica later, so the latest epoch decides.
+void LearnNames(NodeRecord& record, const NodeStatus& status) {
+  const uint64_t limit = status.epoch.value_or(Epoch()).limit;
+  const bool is_latest =
+      limit >= record.replica_names_limit && limit > record.epoch.value_or(Epoch()).limit;
+  if (is_latest) record.replica_names_limit = limit;
+  for (const auto& [url, name] : status.replica_names) {
+    if (is_latest || !record.replica_names.contains(url)) record.replica_names[url] = name;
+  }
+}
+
 }  // namespace
 
 // Signatures are optional only in a repository that predates them, until every confirming replica
@@ -52,8 +63,7 @@ Status CheckStatusSource(const OriginState& state, const NodeStatus& status) {
 
 void RejectImpostors(NodeRecord& record, StatusQueryResult& query) {
   for (const NodeResponse& response : query.responses) {
-    const ReplicaNames& names = response.status.replica_names;
-    if (response.status.is_signed) record.replica_names.insert(names.begin(), names.end());
+    if (response.status.is_signed) LearnNames(record, response.status);
   }
   for (NodeResponse& response : std::exchange(query.responses, {})) {
     std::vector<std::string>& urls = response.other_urls;

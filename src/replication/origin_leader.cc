@@ -91,17 +91,39 @@ void ExtendEpoch(OriginState& state, Transition& transition) {
   SetOwnEpoch(state, transition, extension, state.config.replica_urls);
 }
 
+// Only a quorum can extend the epoch beyond the proposal of an origin whose start has failed. If
+// that proposal leaves no quorum, a new recovery replaces it.
+bool IsBlockedByFailedStart(OriginState& state, MonotonicTime now) {
+  LeaderState& leader = state.leader;
+  size_t response_count = 0;
+  bool has_rival = false;
+  for (const ReplicaView& replica : leader.replicas) {
+    if (!replica.status) continue;
+    ++response_count;
+    const std::optional<Epoch>& epoch = replica.status->epoch;
+    has_rival |= epoch && epoch->id != leader.epoch.id && !CanReplaceEpoch(*epoch, leader.epoch);
+  }
+  if (!has_rival || response_count < GetMajority(leader.replicas.size())) {
+    leader.rival_proposal_time.reset();
+    return false;
+  }
+  if (!leader.rival_proposal_time) leader.rival_proposal_time = now;
+  return now - std::max(*leader.rival_proposal_time, leader.quorum_time) >
+         2 * state.config.takeover_timeout;
+}
+
+void BeginAbandoning(OriginState& state, std::string_view cause) {
+  state.phase = OriginPhase::kAbandoning;
+  state.readiness = UnavailableError("the origin is recovering from {}", cause);
+  state.is_serving = false;
+}
+
 // No replica can sync past a revision whose object the origin has lost.
 void DetectLoss(OriginState& state, Transition& transition) {
   LeaderState& leader = state.leader;
   if (const std::optional<TaskFinished> task = transition.TakeTaskResult()) {
     leader.loss_detection_time = transition.now() + kLossDetectionInterval;
-    if (task->result.ok()) {
-      state.phase = OriginPhase::kAbandoning;
-      state.readiness = UnavailableError("the origin is recovering from a lost object");
-      state.is_serving = false;
-      return;
-    }
+    if (task->result.ok()) return BeginAbandoning(state, "a lost object");
   }
   const uint64_t head_revision = transition.head()->manifest.revision;
   RunTask task{.type = RunTask::Type::kDetectLoss};
@@ -144,6 +166,7 @@ void StartLeading(OriginState& state, Transition& transition) {
   leader.first_limit = recovery.proposal->limit;
   leader.first_confirmable_revision =
       GetFirstConfirmableRevision(recovery.epoch, recovery.seen_epochs, head_revision);
+  leader.rival_proposal_time.reset();
   leader.replicas.clear();
   for (const std::string& url : state.config.replica_urls) leader.replicas.push_back({.url = url});
 }
@@ -193,6 +216,10 @@ void AdvanceLeader(OriginState& state, Transition& transition) {
   std::string& origin_url = transition.record().origin_url;
   if (!origin_url.empty() && !state.url.empty()) origin_url = state.url;
   UpdateQuorums(state, transition.head()->manifest.revision);
+  if (IsBlockedByFailedStart(state, transition.now())) {
+    BeginAbandoning(state, "the failed start of another origin");
+    return transition.Log(LogLevel::kWarning, std::string(GetMessage(state.readiness)));
+  }
   ExtendEpoch(state, transition);
   for (ReplicaView& replica : state.leader.replicas) PollReplica(state, transition, replica);
   DetectLoss(state, transition);

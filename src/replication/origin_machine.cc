@@ -31,6 +31,7 @@ void Start(OriginState& state, Transition& transition) {
   const OriginConfig& config = state.config;
   NodeRecord& record = transition.record();
   state.readiness = UnavailableError("the origin is recovering");
+  state.start_time = transition.now();
   state.is_intact = IsIntact(config, record, transition.head());
   record.is_witnessed = false;
   if (transition.head() == nullptr && record.role == Role::kOrigin) {
@@ -238,7 +239,7 @@ void SetOwnEpoch(const OriginState& state, Transition& transition, const Epoch& 
   NodeRecord& record = transition.record();
   record.epoch = epoch;
   record.replica_urls = urls;
-  if (record.standby_cause != StandbyCause::kNone) record.origin_url = state.url;
+  if (NeedsOwnUrl(state)) record.origin_url = state.url;
   record.key_list = transition.head()->manifest.key_list.hash;
 }
 

@@ -47,6 +47,9 @@ Status Recovery::PlanProposal() {
   const uint64_t head_revision = transition_.head()->manifest.revision;
   const uint64_t last_revision = std::max(head_revision, state_.skipped_revision);
   std::optional<Epoch>& proposal = state_.proposal;
+  if (NeedsOwnUrl(origin_) && origin_.url.empty()) {
+    return UnavailableError("the server is starting");
+  }
   state_.step = kStoringProposal;
   if (proposal) {
     const bool is_valid = last_revision < proposal->first_revision &&

@@ -59,6 +59,8 @@ std::optional<std::string> FindManifestAfterLostKeyChange(const OriginState& sta
 // origin_standby.cc
 
 bool StartsAsStandby(const OriginState& state);
+// Whether the replicas may lack this server as an --upstream, so that its offers must name its URL.
+bool NeedsOwnUrl(const OriginState& state);
 void BecomeStandby(OriginState& state, Transition& transition);
 // Stops the origin for good, because `status`, of the replica at `url`, has a later epoch.
 void YieldToSuccessor(OriginState& state, Transition& transition, const std::string& url,
@@ -67,6 +69,10 @@ void YieldToSuccessor(OriginState& state, Transition& transition, const std::str
 bool IsDemotedBy(const OriginState& state, const NodeStatus& status);
 // Returns the response of the recovery's query whose epoch a starting origin must not replace.
 const NodeResponse* FindSuccessor(const OriginState& state);
+// For a server with --standby on an intact directory, which may be an image of the running
+// origin's. Returns a response of the recovery's query with a recent heartbeat in that directory's
+// epoch.
+const NodeResponse* FindHeartbeatOfOwnEpoch(const OriginState& state);
 // Whether the responses of this attempt and the earlier ones let a standby take over.
 bool ShouldTakeOver(OriginState& state, const Transition& transition);
 // Removes the responses whose revision too few replicas have reached for it to be confirmed.

@@ -100,6 +100,11 @@ bool StartsAsStandby(const OriginState& state) {
          (was_replaced && !IsPromoted(state));
 }
 
+bool NeedsOwnUrl(const OriginState& state) {
+  return state.config.is_standby || state.core.record.standby_cause != StandbyCause::kNone ||
+         (state.recovery && state.recovery->has_seen_origin_url);
+}
+
 void BecomeStandby(OriginState& state, Transition& transition) {
   NodeRecord& record = transition.record();
   // Without --standby, nothing shows that the successor is not a thief of the signing key.
@@ -145,6 +150,23 @@ const NodeResponse* FindSuccessor(const OriginState& state) {
     // The silence of a replica that no origin has admitted counts only from its own start.
     const bool is_running = status.is_voter && !HasLostOrigin(state, status);
     if (IsDemotedBy(state, status) && (is_running || !IsPromoted(state))) return holder;
+  }
+  return nullptr;
+}
+
+const NodeResponse* FindHeartbeatOfOwnEpoch(const OriginState& state) {
+  const RecoveryState& recovery = *state.recovery;
+  if (!state.config.is_standby || state.is_standby || !state.leader.replicas.empty() ||
+      !recovery.own_epoch || recovery.own_epoch->last_revision) {
+    return nullptr;
+  }
+  for (const NodeResponse& response : recovery.query.responses) {
+    const NodeStatus& status = response.status;
+    // A replica's start also resets its silence, but ends its vote.
+    if (status.is_voter && status.epoch && status.epoch->id == recovery.own_epoch->id &&
+        status.origin_silence.value_or(kMaxOriginSilence) < kMaxHeartbeatGap) {
+      return &response;
+    }
   }
   return nullptr;
 }

@@ -34,7 +34,7 @@ enum class OriginPhase {
   kBecomingReady,      // It stores its role.
   kStandalone,         // Ready, and without replicas.
   kLeading,            // Ready, with an established epoch.
-  kAbandoning,         // It has lost an object, and ends its epoch in order to recover again.
+  kAbandoning,         // It ends its epoch in order to recover again, as after a lost object.
   kReplaced,           // Another origin has established a later epoch.
   kClosing,            // It stops, and stores the last number that it has issued.
   kAnnouncingClose,    // It passes that record on to the replicas.
@@ -80,6 +80,7 @@ struct RecoveryState {
   // By URL, the error of each replica whose latest reply was rejected. It may hold any revision.
   std::map<std::string, Status> rejections;
   bool is_behind = false;
+  bool has_seen_origin_url = false;  // A replica follows a server that has taken over.
 
   // Of the current attempt.
   RecoveryStep step = RecoveryStep::kWaiting;
@@ -126,6 +127,8 @@ struct LeaderState {
   uint64_t first_confirmable_revision = 0;
   bool is_old_revision_awaited = false;
   MonotonicTime loss_detection_time;
+  // Since when another origin's proposal has kept a replica from accepting `epoch`.
+  std::optional<MonotonicTime> rival_proposal_time;
 
   // These outlast a recovery from a lost object.
   std::optional<uint64_t> confirmed_revision;
@@ -148,6 +151,7 @@ struct OriginState {
   bool is_intact = false;  // It has a manifest, and is neither a restored copy nor a follower.
   uint64_t next_epoch_id = config.first_epoch_id;
   std::string url;
+  MonotonicTime start_time;
 
   bool is_standby = false;  // Until it has taken over.
   bool is_in_sync = false;  // The standby's last attempt has copied all confirmed revisions.

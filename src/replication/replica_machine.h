@@ -56,6 +56,8 @@ struct ReplicaState {
   std::deque<OfferReceived> offers;
   enum class OfferStep { kQueued, kStoringSameEpoch, kStoringNewEpoch };
   OfferStep offer_step = OfferStep::kQueued;  // Of the first of `offers`.
+  // Each offer that exceeds it adds kMaxLimitIncrease, so an origin that is far ahead only repeats.
+  uint64_t max_limit_increase = kMaxLimitIncrease;
 
   MonotonicTime heartbeat_time;  // Or that of the start, or of the first offer of the stored epoch.
   // Of the latest accepted offer, which precedes each admission. If set, a heartbeat needs its

@@ -39,6 +39,18 @@ TEST_F(ReplicaMachineTest, RefusesRivalEpochAndHugeLimit) {
   EXPECT_EQ(GetReportedEpoch(), epoch_);
 }
 
+TEST_F(ReplicaMachineTest, AcceptsADistantLimitAfterOneOfferPerMaximumIncrease) {
+  ASSERT_OK(Offer(epoch_));
+  for (const uint64_t id : {8, 9}) {
+    const uint64_t limit = GetReportedEpoch()->limit + 3 * kMaxLimitIncrease;
+    const Epoch distant{.id = id, .limit = limit, .replaceable_limit = limit};
+    EXPECT_FALSE(Offer(distant).ok());
+    EXPECT_FALSE(Offer(distant).ok());
+    EXPECT_OK(Offer(distant));
+    EXPECT_EQ(GetReportedEpoch(), distant);
+  }
+}
+
 TEST_F(ReplicaMachineTest, AcknowledgesNoEpochThatItCannotStore) {
   EXPECT_THAT(Offer(epoch_, ResourceExhaustedError("disk full")),
               HasError(StatusCode::kResourceExhausted, "disk full"));

@@ -25,11 +25,16 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer, Monoton
   if (record.epoch != offer.epoch) {
     if (record.epoch && !CanReplaceEpoch(*record.epoch, offer.epoch)) return false;
     const uint64_t max_limit =
-        record.epoch ? std::min(record.epoch->limit + kMaxLimitIncrease, kMaxEpochLimit)
+        record.epoch ? std::min(record.epoch->limit + state.max_limit_increase, kMaxEpochLimit)
                      : kMaxEpochLimit / 2;
     if (offer.epoch.limit > max_limit) {
-      return InvalidArgumentError("the epoch's limit {} exceeds {}", offer.epoch.limit, max_limit);
+      state.max_limit_increase =
+          std::min(state.max_limit_increase + kMaxLimitIncrease, kMaxEpochLimit);
+      return InvalidArgumentError(
+          "the epoch's limit {} exceeds the replica's maximum, which rises by {} with each offer",
+          offer.epoch.limit, kMaxLimitIncrease);
     }
+    state.max_limit_increase = kMaxLimitIncrease;
     if (!record.epoch || record.epoch->id != offer.epoch.id) {
       state.heartbeat_time = now;
       state.origin_failure_time.reset();

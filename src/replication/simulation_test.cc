@@ -170,6 +170,73 @@ TEST(SimulationTest, OriginRecoversAfterAnOutageDuringATakeover) {
   EXPECT_EQ(simulation.GetConfirmedCount(), 2);
 }
 
+TEST(SimulationTest, StandbyOnAnImageOfTheOriginYieldsAndLaterTakesOver) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const Simulation simulation = RunChoices(
+      scenario, {{kRestartOnImage, 1}, {kWait}, {kPublish}, {kCrash}, {kWait}, {kPublish, 1}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 3);
+}
+
+TEST(SimulationTest, ReplicasFollowAStandbyOnAnImageOfTheLostOrigin) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const Simulation simulation =
+      RunChoices(scenario, {{kCrash}, {kRestartOnImage, 1}, {kWait}, {kPublish, 1}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 2);
+}
+
+// The backup is of the former origin, so its record has no URL.
+TEST(SimulationTest, ReplicasFollowASuccessorAfterItsForcedRecovery) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  const Simulation simulation = RunChoices(
+      scenario,
+      {{kCrash}, {kWait}, {kRestartOnImage, 1}, {kRestartForced, 1}, {kWait}, {kPublish, 1}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 2);
+}
+
+// Only the first replica has the rotation. It reaches its siblings before the next revision does.
+TEST(SimulationTest, LostRotationDoesNotSpreadAfterARecovery) {
+  const Scenario scenario;
+  const Simulation simulation = RunChoices(scenario, {{kToggleIsolation, 2},
+                                                      {kToggleIsolation, 3},
+                                                      {kRotateKey},
+                                                      {kToggleIsolation, 1},
+                                                      {kCrash},
+                                                      {kToggleIsolation, 2},
+                                                      {kToggleIsolation, 3},
+                                                      {kRestartEmpty},
+                                                      {kToggleLink, 0, 1},
+                                                      {kToggleIsolation, 1},
+                                                      {kWait},
+                                                      {kPublish}});
+  EXPECT_EQ(simulation.violation(), "");
+  EXPECT_EQ(simulation.GetConfirmedCount(), 2);
+}
+
+// The second origin crashes after each step of its recovery in turn, with and without a replica.
+TEST(SimulationTest, OriginResumesAfterTheFailedStartOfAnother) {
+  const Scenario scenario{.origin_count = 2};
+  for (const bool is_replica_down : {false, true}) {
+    Simulation start = RunChoices(scenario, {{kRestart, 1}, {kCrash, 1}, {kRestart}, {kWait}});
+    start.Apply({kRestart, 1});
+    const MonotonicTime deadline = start.now() + 100ms;
+    while (start.RunStep(deadline) && !start.IsAvailable(1)) {
+      Simulation simulation = start;
+      simulation.Apply({kCrash, 1});
+      if (is_replica_down) simulation.Apply({kCrash, 3});
+      simulation.RunFor(1min);
+      ASSERT_TRUE(simulation.IsAvailable(0));
+      simulation.Apply({kPublish});
+      simulation.RunFor(5s);
+      ASSERT_EQ(simulation.violation(), "");
+      ASSERT_EQ(simulation.GetConfirmedCount(), 2);
+    }
+    EXPECT_TRUE(start.IsAvailable(1));
+  }
+}
+
 TEST(SimulationTest, ForcedRecoveryWaitsForAReplicaWhoseStatusItRejects) {
   const Scenario scenario;
   const Simulation simulation = RunChoices(scenario, {{kToggleLink, 1, 0},

@@ -46,6 +46,7 @@ inline constexpr Duration kMaxHeartbeatQuorumAge = 4s;
 
 // Half of the timeout must exceed kIdleReplicaPollInterval, the interval of the heartbeats.
 inline constexpr Duration kMinTakeoverTimeout = 3s;
+inline constexpr Duration kMaxHeartbeatGap = kMinTakeoverTimeout / 2;
 inline constexpr Duration kDefaultTakeoverTimeout = 10s;
 // Each standby adds a random part of it, so that two do not keep proposing at the same time.
 inline constexpr std::chrono::milliseconds kStandbyPollInterval = 400ms;

@@ -35,25 +35,30 @@ void ObjectLease::Add(const Hash& hash) {
   if (hashes_.insert(hash).second) ++leases_->lease_counts_[hash];
 }
 
-SweepBlocker::SweepBlocker(ObjectLeases* leases, Mode mode) : leases_(leases) {
+SweepBlocker::SweepBlocker(ObjectLeases* leases, Mode mode)
+    : leases_(leases), is_lasting_(mode == Mode::kLasting) {
   const bool is_outermost = thread_blocker_count++ == 0;
   MutexLock lock(leases_->mutex_);
-  if (mode == Mode::kYield && is_outermost && leases_->waiting_sweep_count_ > 0) {
-    const uint64_t sweep_count = leases_->finished_sweep_count_;
-    const auto has_swept = [&] {
-      leases_->mutex_.AssumeHeld();
-      return leases_->finished_sweep_count_ != sweep_count;
-    };
+  const uint64_t sweep_count = leases_->finished_sweep_count_;
+  if (mode != Mode::kImmediate && is_outermost && leases_->waiting_sweep_count_ > 0) {
     ++leases_->yielding_count_;
-    if (leases_->unblocked_.wait_for(lock, kMaxYieldTime, has_swept)) return;
-    --leases_->yielding_count_;
+    leases_->unblocked_.wait_for(lock, kMaxYieldTime, [&] {
+      leases_->mutex_.AssumeHeld();
+      return leases_->finished_sweep_count_ != sweep_count || leases_->lasting_blocker_count_ > 0;
+    });
+    if (leases_->finished_sweep_count_ == sweep_count) --leases_->yielding_count_;
   }
-  ++leases_->blocker_count_;
+  // Otherwise the sweep has counted this blocker.
+  if (leases_->finished_sweep_count_ == sweep_count) ++leases_->blocker_count_;
+  if (!is_lasting_) return;
+  ++leases_->lasting_blocker_count_;
+  leases_->unblocked_.notify_all();
 }
 
 SweepBlocker::~SweepBlocker() {
   --thread_blocker_count;
   const MutexLock lock(leases_->mutex_);
+  if (is_lasting_) --leases_->lasting_blocker_count_;
   if (--leases_->blocker_count_ == 0) leases_->unblocked_.notify_all();
 }
 

@@ -33,6 +33,7 @@ class ObjectLeases {
   std::condition_variable unblocked_;
   LeaseCounts lease_counts_ ABSL_GUARDED_BY(mutex_);
   int blocker_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  int lasting_blocker_count_ ABSL_GUARDED_BY(mutex_) = 0;  // Of `blocker_count_`.
   int waiting_sweep_count_ ABSL_GUARDED_BY(mutex_) = 0;
   // The end of a sweep turns these into blockers, so that sweeps cannot starve them either.
   int yielding_count_ ABSL_GUARDED_BY(mutex_) = 0;
@@ -62,8 +63,10 @@ class SweepBlocker {
  public:
   // With kYield, a thread's outermost blocker first lets a waiting sweep run, so that overlapping
   // blockers do not starve it. The caller must hold no lock that the owner of a blocker may need.
-  enum class Mode { kImmediate, kYield };
-  // A blocker that lasts, such as the dry run of a purge, delays others only for this long.
+  // kLasting is kYield for a blocker whose duration grows with the repository, such as a purge.
+  // While one exists, no sweep can run soon, so no blocker yields.
+  enum class Mode { kImmediate, kYield, kLasting };
+  // Any other blocker that lasts, as on a slow disk, delays others only for this long.
   static constexpr Duration kMaxYieldTime = std::chrono::seconds(10);
 
   explicit SweepBlocker(ObjectLeases* leases, Mode mode = Mode::kImmediate);
@@ -73,6 +76,7 @@ class SweepBlocker {
 
  private:
   ObjectLeases* const leases_;
+  const bool is_lasting_;
 };
 
 }  // namespace zenith

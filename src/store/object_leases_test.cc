@@ -38,5 +38,30 @@ TEST(ObjectLeasesTest, OverlappingBlockersAndSweepsBothMakeProgress) {
   }
 }
 
+TEST(ObjectLeasesTest, NoBlockerYieldsToASweepThatALastingOneBlocks) {
+  ObjectLeases leases;
+  std::atomic<bool> has_swept = false;
+  std::jthread sweeper;
+  {
+    const SweepBlocker purge_blocker(&leases, Mode::kLasting);
+    sweeper = std::jthread([&] {
+      EXPECT_OK(leases.RunSweep([&](const ObjectLeases::LeaseCounts&) {
+        has_swept = true;
+        return OkStatus();
+      }));
+    });
+    // With one wait of kMaxYieldTime each, this loop would outlast the deadline.
+    const MonotonicTime deadline = GetMonotonicTime() + 3 * SweepBlocker::kMaxYieldTime;
+    for (int count = 0; count < 100 && !HasFailure(); ++count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      std::jthread([&] { const SweepBlocker commit_blocker(&leases, Mode::kYield); }).join();
+      EXPECT_LT(GetMonotonicTime(), deadline);
+    }
+    EXPECT_FALSE(has_swept);
+  }
+  sweeper.join();
+  EXPECT_TRUE(has_swept);
+}
+
 }  // namespace
 }  // namespace zenith

@@ -114,6 +114,7 @@ def mount_small_disk(directory, size):
 
 
 def remove_witness(port_or_directory):
-    """Removes the symlink that a stopped replica leaves. With port 0, its directory names it."""
+    """Removes the symlinks that a stopped replica leaves. With port 0, its directory names them."""
     digest = hashlib.sha256(f"{socket.gethostname()}:{port_or_directory}".encode()).hexdigest()
-    Path(f"/dev/shm/zenith-epoch-{digest}").unlink(missing_ok=True)
+    for path in Path("/dev/shm").glob(f"zenith-epoch-{digest}*"):
+        path.unlink(missing_ok=True)

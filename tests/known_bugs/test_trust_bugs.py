@@ -12,17 +12,13 @@ from harness.cluster import Cluster
 from harness.fault_relay import FaultRelay
 from harness.replication import create_origin, publish, start_group, start_relayed_group
 from harness.repositories import (
-    destroy_disk, find_largest_object, generate_release, get_status, mount_small_disk,
-    save_disk, wait_for_voters,
+    destroy_disk, find_largest_object, generate_release, get_status, save_disk, wait_for_voters,
 )
 from history.commands import require_success, try_zenith
 from history.test_forged_recovery import restart_with_forged_revision
 from test_origin_signatures import Response
 from test_purge_at_proxies import fetch_through
 from test_replica_signatures import encode_with_checksum, replace_key_while_a_replica_is_down
-from test_standby import (  # noqa: F401
-    publish_to_origins, shorten_timeout, start_standby, wait_for_standby,
-)
 
 pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
@@ -172,18 +168,6 @@ def test_gc_refuses_a_replayed_report_of_a_replica(cluster):
         command = ["gc", relay.url, "--key", cluster.publisher_key]
         run_zenith(*command)
         assert run_zenith(*command, expected_exit_code=None).returncode != 0
-
-
-def test_standby_takes_over_from_an_origin_with_a_full_disk(cluster, start_standby):  # noqa: F811
-    with mount_small_disk(cluster.directory / "origin", "16m") as directory:
-        start_group(cluster)
-        standby = start_standby()
-        publish(cluster, "first")
-        with contextlib.suppress(OSError):
-            (directory / "filler").write_bytes(bytes(16 << 20))
-        assert try_publish(cluster) is None
-        shorten_timeout(standby)
-        assert poll_until(lambda: get_status(standby)["role"] == "origin")
 
 
 def test_new_replica_confirms_after_a_restart_before_its_first_admission(cluster):

@@ -18,12 +18,11 @@ Status ReportRevisions(const RevisionIndex& index, TreeRewriter& rewriter,
   ZENITH_ASSIGN_OR_RETURN(const auto records, index.ListRevisions());
   for (const RevisionRecord& record : records) {
     ZENITH_ASSIGN_OR_RETURN(const auto result, rewriter.RewriteCatalog(record.root));
-    if (!result.removed_paths.empty()) report.revisions.push_back(record.revision);
-    for (const std::string& path : result.removed_paths) {
-      if (report.paths.size() < kMaxReportedPathCount) report.paths.insert(GetReportedPath(path));
-    }
-    sharing_paths.AddPaths("", result.sharing_paths);
+    if (result.has_removed_file) report.revisions.push_back(record.revision);
+    ZENITH_RETURN_IF_ERROR(rewriter.CollectPaths(record.root, sharing_paths));
   }
+  for (const std::string& path : rewriter.removed_paths())
+    report.paths.insert(GetReportedPath(path));
   for (const auto& [path, byte_count] : sharing_paths.shared_bytes())
     report.sharing_paths.insert(GetReportedPath(path));
   report.has_more_sharing_paths = sharing_paths.is_truncated();

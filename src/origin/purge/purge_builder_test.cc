@@ -109,6 +109,25 @@ TEST_P(RandomPurgeBuilderTest, GivesTheResultOfAPurgeThatBeginsAfterTheCommits) 
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomPurgeBuilderTest, testing::Range(0, 12));
 
+// With a list of paths per catalog, the memory would grow with the revisions times the paths.
+static_assert(sizeof(TreeRewriter::Result) <= sizeof(std::optional<Shard>) + 3 * sizeof(uint64_t));
+
+TEST_F(PurgeBuilderTest, ReportsTheFirstPathsOfAFileWithMoreThanTheLimit) {
+  TestUpload upload;
+  std::vector<Entry> files(kMaxReportedPathCount * 6, upload.AddFile("", {"secret"}));
+  for (size_t index = 0; index < files.size(); ++index)
+    files[index].name = fmt::format("{:05}", index);
+  const ObjectRef root = upload.AddDirectory(std::move(files));
+  ASSERT_OK(Begin()->Commit({Operation::MakePut({"a"}, root)}, upload.objects()));
+  ASSERT_OK(PublishBlocks("b", {"secret"}, {0}));
+  const PurgeRequest request = MakeRequest(/*has_fingerprints=*/false);
+  const PurgeReport report = MakeBuilder(request)->Finish(ReadManifest()).value().report;
+  EXPECT_THAT(report.revisions, testing::ElementsAre(1, 2));
+  ASSERT_EQ(report.paths.size(), kMaxReportedPathCount);
+  EXPECT_THAT(*report.paths.rbegin(),
+              testing::EndsWith(fmt::format("a/{:05}", kMaxReportedPathCount - 1)));
+}
+
 TEST_F(PurgeBuilderTest, FinishReadsNoUnchangedCatalogAndNoPackAgain) {
   ASSERT_OK(PublishBlocks("unrelated", {"other"}, {0}));
   ASSERT_OK(PublishBlocks("leaked", {"kept", "secret"}, {0, 1}));

@@ -23,9 +23,9 @@ class SharingPaths {
     is_truncated_ = true;
   }
 
-  void AddPaths(const std::string& prefix, const SharingPaths& other) {
-    for (const auto& [path, byte_count] : other.shared_bytes_) AddPath(prefix + path, byte_count);
-    is_truncated_ |= other.is_truncated_;
+  // False if paths with up to `shared_bytes` could at most replace others of equal rank.
+  bool CanChange(uint64_t shared_bytes) const {
+    return !is_truncated_ || shared_bytes > ranking_.begin()->first;
   }
 
   const std::map<std::string, uint64_t>& shared_bytes() const { return shared_bytes_; }

@@ -1,5 +1,8 @@
 #include "origin/purge/tree_rewriter.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "format/catalog_codec.h"
 #include "format/references.h"
 #include "origin/purge/purge_messages.h"
@@ -45,7 +48,7 @@ StatusOr<TreeRewriter::Result> TreeRewriter::RewriteCatalog(const ObjectRef& roo
 
 Status TreeRewriter::AddResult(const ObjectRef& catalog, const ListingPtr& old_listing) {
   Result result;
-  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, RewriteListing(old_listing, "", result));
+  ZENITH_ASSIGN_OR_RETURN(const ListingPtr listing, RewriteListing(old_listing, result));
   ObjectRef new_catalog = catalog;
   if (listing != old_listing) replaced_objects_.insert(catalog);
   if (listing->name_count() > 0) {
@@ -58,6 +61,40 @@ Status TreeRewriter::AddResult(const ObjectRef& catalog, const ListingPtr& old_l
   return OkStatus();
 }
 
+Status TreeRewriter::CollectPaths(const ObjectRef& root, SharingPaths& sharing_paths) {
+  // Each element is a directory's path, and one of its catalogs or else its inline listing.
+  std::vector<std::tuple<std::string, ObjectRef, ListingPtr>> stack = {{"", root, nullptr}};
+  while (!stack.empty()) {
+    auto [path, catalog, listing] = std::move(stack.back());
+    stack.pop_back();
+    if (listing == nullptr) {
+      const Result& result = results_.at(catalog);
+      const bool can_add_path =
+          (result.has_removed_file && removed_paths_.size() < kMaxReportedPathCount) ||
+          (result.max_shared_bytes && sharing_paths.CanChange(*result.max_shared_bytes));
+      if (!can_add_path || !collected_catalogs_.emplace(catalog.hash, ComputeHash(path)).second)
+        continue;
+      ZENITH_ASSIGN_OR_RETURN(listing, reader_.LoadCatalog(catalog));
+    }
+    const size_t first_child = stack.size();
+    for (const Shard& shard : listing->shards()) stack.emplace_back(path, shard.catalog, nullptr);
+    for (const Entry& entry : listing->entries()) {
+      if (entry.is_directory())
+        stack.emplace_back(path + "/" + entry.name, ObjectRef(), entry.listing);
+      if (!entry.is_file()) continue;
+      if (content_hashes_.contains(entry.content_hash)) {
+        if (removed_paths_.size() < kMaxReportedPathCount)
+          removed_paths_.insert(path + "/" + entry.name);
+      } else if (const auto shared = shared_bytes_.find(entry.content_hash);
+                 shared != shared_bytes_.end()) {
+        sharing_paths.AddPath(path + "/" + entry.name, shared->second);
+      }
+    }
+    std::reverse(stack.begin() + static_cast<ptrdiff_t>(first_child), stack.end());
+  }
+  return OkStatus();
+}
+
 absl::flat_hash_set<ObjectRef> TreeRewriter::ListUnchangedCatalogs() const {
   absl::flat_hash_set<ObjectRef> catalogs;
   for (const auto& [catalog, result] : results_) {
@@ -67,31 +104,27 @@ absl::flat_hash_set<ObjectRef> TreeRewriter::ListUnchangedCatalogs() const {
 }
 
 // Returns `listing` itself if nothing in it changes.
-StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing,
-                                                  const std::string& path, Result& result) {
-  const auto add_path = [&](const std::string& suffix, std::set<std::string>& paths) {
-    if (paths.size() < kMaxReportedPathCount) paths.insert(path + suffix);
-  };
+StatusOr<ListingPtr> TreeRewriter::RewriteListing(const ListingPtr& listing, Result& result) {
   std::vector<Shard> shards;
   for (const Shard& shard : listing->shards()) {
     const Result& child = results_.at(shard.catalog);
     if (child.shard) shards.push_back(*child.shard);
-    for (const std::string& suffix : child.removed_paths) add_path(suffix, result.removed_paths);
-    result.sharing_paths.AddPaths(path, child.sharing_paths);
+    result.has_removed_file |= child.has_removed_file;
+    result.max_shared_bytes = std::max(result.max_shared_bytes, child.max_shared_bytes);
   }
   std::vector<Entry> entries;
   for (Entry entry : listing->entries()) {
     if (entry.is_file() && content_hashes_.contains(entry.content_hash)) {
       for (const ExtentPageRef& page : entry.extent_pages) replaced_objects_.insert(page.object);
-      add_path("/" + entry.name, result.removed_paths);
+      result.has_removed_file = true;
       continue;
     }
     if (entry.is_file() && shared_bytes_.contains(entry.content_hash)) {
-      result.sharing_paths.AddPath(path + "/" + entry.name, shared_bytes_.at(entry.content_hash));
+      result.max_shared_bytes = std::max<std::optional<uint64_t>>(
+          result.max_shared_bytes, shared_bytes_.at(entry.content_hash));
     }
     if (entry.is_directory()) {
-      ZENITH_ASSIGN_OR_RETURN(entry.listing,
-                              RewriteListing(entry.listing, path + "/" + entry.name, result));
+      ZENITH_ASSIGN_OR_RETURN(entry.listing, RewriteListing(entry.listing, result));
     }
     ZENITH_RETURN_IF_ERROR(RewriteFile(entry));
     entries.push_back(std::move(entry));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <set>
 #include <string>
@@ -13,13 +14,13 @@
 namespace zenith {
 
 // Everything else stays as it is, including directories' mtimes and the boundaries of catalogs.
-// Reads each catalog once, over all calls. The arguments must outlive it. Not thread-safe.
+// Rewrites each catalog once, over all calls. The arguments must outlive it. Not thread-safe.
 class TreeRewriter {
  public:
   struct Result {
-    std::optional<Shard> shard;           // Of the new catalog; unset if it has become empty.
-    std::set<std::string> removed_paths;  // At most kMaxReportedPathCount, each after a '/'.
-    SharingPaths sharing_paths;           // Likewise, of the files in `shared_bytes`.
+    std::optional<Shard> shard;  // Of the new catalog; unset if it has become empty.
+    bool has_removed_file = false;
+    std::optional<uint64_t> max_shared_bytes;  // Of its files that are in `shared_bytes`.
   };
 
   TreeRewriter(const TreeReader& reader, const ObjectWriter& writer,
@@ -30,6 +31,12 @@ class TreeRewriter {
 
   StatusOr<Result> RewriteCatalog(const ObjectRef& root);
 
+  // Adds the paths below the rewritten catalog `root`, each after a '/', to removed_paths() and
+  // `sharing_paths`, which must be the same in each call. Reads only the catalogs that can add one.
+  Status CollectPaths(const ObjectRef& root, SharingPaths& sharing_paths);
+  // At most kMaxReportedPathCount.
+  const std::set<std::string>& removed_paths() const { return removed_paths_; }
+
   // The catalogs and extent pages that the results no longer reach.
   const std::set<ObjectRef>& replaced_objects() const { return replaced_objects_; }
   absl::flat_hash_set<ObjectRef> ListUnchangedCatalogs() const;
@@ -37,8 +44,7 @@ class TreeRewriter {
  private:
   // These two need the results of the catalogs that the listing references.
   Status AddResult(const ObjectRef& catalog, const ListingPtr& old_listing);
-  StatusOr<ListingPtr> RewriteListing(const ListingPtr& listing, const std::string& path,
-                                      Result& result);
+  StatusOr<ListingPtr> RewriteListing(const ListingPtr& listing, Result& result);
   Status RewriteFile(Entry& file);
   // Returns whether any of `extents` has changed.
   bool RelocateExtents(std::span<Extent> extents) const;
@@ -50,6 +56,9 @@ class TreeRewriter {
   std::map<BlockRef, BlockRef> new_blocks_;
   absl::flat_hash_map<ObjectRef, Result> results_;
   std::set<ObjectRef> replaced_objects_;
+  std::set<std::string> removed_paths_;
+  // The catalogs whose paths are collected, each with the hash of its directory's path.
+  absl::flat_hash_set<std::pair<Hash, Hash>> collected_catalogs_;
 };
 
 }  // namespace zenith

@@ -37,11 +37,18 @@ RevisionPointer MakeRevision(const SimulatedRevision& parent, size_t index, uint
 }
 
 StatusOr<bool> ShouldAdopt(const SimulatedDisk& disk, const SimulatedRevision& offered,
-                           std::span<const EpochHistory> peer_histories) {
+                           std::span<const EpochHistory> peer_histories, bool is_replica) {
   if (disk.head == nullptr) return true;
   const bool is_higher = offered.number() > disk.head->number();
   if (disk.head->is_rotated() && !offered.is_rotated() && is_higher) {
     return UnauthenticatedError("the signing key of revision {} is revoked", offered.number());
+  }
+  const NodeRecord& record = disk.record;
+  if (is_higher && is_replica && offered.is_rotated() && !disk.head->is_rotated() && record.epoch &&
+      record.key_list &&
+      IsSuperseded({{{*record.epoch, *record.key_list}}}, offered.number(),
+                   offered.head.manifest.key_list.hash)) {
+    return UnavailableError("revision {} has a lost key change", offered.number());
   }
   if (is_higher || !IsVoidedBy(disk.head->head.manifest, offered.head.key_list)) return is_higher;
   std::vector<EpochHistory> histories(peer_histories.begin(), peer_histories.end());

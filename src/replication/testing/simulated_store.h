@@ -35,6 +35,6 @@ struct SimulatedDisk {
 // The verdict of the trust rules: whether a node with `disk` moves to `offered`, keeps its head, or
 // refuses a higher revision.
 StatusOr<bool> ShouldAdopt(const SimulatedDisk& disk, const SimulatedRevision& offered,
-                           std::span<const EpochHistory> peer_histories);
+                           std::span<const EpochHistory> peer_histories, bool is_replica);
 
 }  // namespace zenith::replication

@@ -39,6 +39,7 @@ enum class Move {
   // A thief of the signing key gives a replica a revision: with the next number if `argument` is 1,
   // and otherwise with one that no epoch reserves.
   kForgeRevision,
+  kRestartOnImage,  // An origin, on an image of the other origin's block device.
 };
 
 struct Choice {
@@ -76,11 +77,15 @@ class Simulation {
   // Ends every fault, and restarts the origin. A new publish must then get confirmed, unless a
   // key change or an object is lost, or the origin asks for --next-revision.
   // With a standby, that must then take over within 30 s from the origin, after `origin_fault`.
+  // Both must also succeed with a minority of the replicas down. Without the restart, a publish
+  // must get confirmed too, unless an origin's status asks for the operator.
   void CheckProgress(Move origin_fault);
 
   MonotonicTime now() const { return now_; }
   const std::string& violation() const { return violation_; }
   int GetConfirmedCount() const { return std::popcount(confirmed_publishes_); }
+  // Whether an origin accepts publishes, or a replica serves.
+  bool IsAvailable(int index) const;
   // Lists the choices so far.
   std::string FormatTrace() const;
   // Covers the disks, phases, voters, faults and publishes, but no time or random identifier.
@@ -175,10 +180,12 @@ class Simulation {
   void CheckNode(int index, bool was_available);
   void RecordConfirmation(uint64_t revision, uint64_t publish);
   void CheckRevision(const SimulatedRevision& revision);
-  bool IsAvailable(int index) const;
   bool RunUntil(absl::FunctionRef<bool()> condition, MonotonicTime deadline);
   void CheckPublishIsConfirmed(int index, Duration timeout, std::string_view cause);
   void CheckTakeover(Move origin_fault);
+  void CheckProgressWithoutOperator();
+  void CheckProgressWithoutMinority(Move origin_fault);
+  void CrashMinority();
 
   const Scenario* scenario_;
   std::optional<std::minstd_rand> random_;

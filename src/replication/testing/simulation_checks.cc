@@ -33,8 +33,9 @@ constexpr std::array kMoveNames = {"publish",
                                    "toggle read errors",
                                    "toggle replica key",
                                    "wait",
-                                   "forge revision"};
-static_assert(kMoveNames.size() == static_cast<size_t>(kForgeRevision) + 1);
+                                   "forge revision",
+                                   "restart on image"};
+static_assert(kMoveNames.size() == static_cast<size_t>(kRestartOnImage) + 1);
 
 void Mix(uint64_t& hash, std::initializer_list<uint64_t> values) {
   for (const uint64_t value : values) {
@@ -163,11 +164,54 @@ void Simulation::CheckTakeover(Move origin_fault) {
   const int standby = 1 - origin;
   Start(standby, {.is_standby = true});
   RunFor(3 * kDefaultTakeoverTimeout);
-  // A standby on a snapshot of its own latest epoch takes itself for the origin.
-  if (latest_origin_ != origin) return CheckPublishIsConfirmed(standby, 30s, "the standby's start");
+  if (latest_origin_ != origin) return Report("a standby has replaced a running origin");
   Apply({origin_fault, origin});
   if (origin_fault == kPause) nodes_[origin].resume_time = now_ + 1h;
   CheckPublishIsConfirmed(standby, 30s, "the loss of the origin");
+}
+
+void Simulation::CheckProgressWithoutOperator() {
+  for (int index = 0; IsOrigin(index); ++index) {
+    if (nodes_[index].process == 0 && IsAllowed({kRestart, index})) Start(index);
+  }
+  RunFor(4 * kDefaultTakeoverTimeout);
+  // Each belongs to a row of docs/recovery.md or docs/standby.md.
+  constexpr std::array kRemedies = {"restart it", "restart this origin", "restart the other",
+                                    "restart this one", "--next-revision"};
+  const int index = latest_origin_;
+  if (!nodes_[index].origin) return;
+  const NodeStatus status = GetStatus(index);
+  std::string problems = status.error + status.warning;
+  for (const PeerStatus& peer : status.peers) problems += peer.error;
+  if (std::ranges::any_of(kRemedies, [&](const char* remedy) {
+        return problems.find(remedy) != std::string::npos;
+      })) {
+    return;
+  }
+  CheckPublishIsConfirmed(index, 30s, "the faults, without a restart");
+}
+
+// Which replicas go down depends on the execution.
+void Simulation::CrashMinority() {
+  size_t count = std::popcount(static_cast<unsigned>(list_));
+  count -= std::min(count, GetMajority(count));
+  for (int offset = 0; offset < scenario_->replica_count && count > 0; ++offset) {
+    const int replica = static_cast<int>((next_id_ + offset) % scenario_->replica_count);
+    if ((list_ >> replica & 1) == 0) continue;
+    Crash(scenario_->origin_count + replica);
+    --count;
+  }
+}
+
+void Simulation::CheckProgressWithoutMinority(Move origin_fault) {
+  const int index = latest_origin_;
+  RunFor(kDefaultTakeoverTimeout);
+  CrashMinority();
+  CheckPublishIsConfirmed(index, 30s, "the loss of a minority");
+  Crash(index);
+  Start(index, {});
+  CheckPublishIsConfirmed(index, 30s, "a restart without a minority");
+  if (scenario_->has_standby) CheckTakeover(origin_fault);
 }
 
 void Simulation::CheckProgress(Move origin_fault) {
@@ -177,6 +221,14 @@ void Simulation::CheckProgress(Move origin_fault) {
     return;
   random_.reset();
   EndFaults();
+  const auto check_branch = [this](auto check) {
+    Simulation branch = *this;
+    check(branch);
+    Report(branch.violation_);
+  };
+  if (!HasHappened(kRestartForced)) {
+    check_branch([](Simulation& branch) { branch.CheckProgressWithoutOperator(); });
+  }
   for (int index = 0; IsOrigin(index); ++index) Crash(index);
   // The replicas must not take the last origin for a running one.
   if (scenario_->has_standby) RunFor(kDefaultTakeoverTimeout);
@@ -196,6 +248,9 @@ void Simulation::CheckProgress(Move origin_fault) {
     Start(index, {.is_forced = true});
   }
   CheckPublishIsConfirmed(index, 1min, "the faults");
+  if (!HasHappened(kRestartForced)) {
+    check_branch([&](Simulation& branch) { branch.CheckProgressWithoutMinority(origin_fault); });
+  }
   if (scenario_->has_standby) CheckTakeover(origin_fault);
 }
 

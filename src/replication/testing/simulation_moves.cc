@@ -257,6 +257,11 @@ void Simulation::Apply(const Choice& choice) {
       return RunFor(2 * kDefaultTakeoverTimeout);
     case kForgeRevision:
       return ForgeRevision(index, argument == 1);
+    case kRestartOnImage:
+      Crash(index);
+      node.disk = nodes_[1 - index].disk;
+      node.snapshots = nodes_[1 - index].snapshots;
+      return Start(index);
     default:
       break;
   }

@@ -67,7 +67,8 @@ Status Simulation::CommitHead(int index, const RevisionPointer& revision, uint64
 Status Simulation::SyncTo(int index, const RevisionPointer& revision, const RunTask& task,
                           std::span<const EpochHistory> histories) {
   const SimulatedDisk& disk = nodes_[index].disk;
-  ZENITH_ASSIGN_OR_RETURN(const bool should_adopt, ShouldAdopt(disk, *revision, histories));
+  ZENITH_ASSIGN_OR_RETURN(const bool should_adopt,
+                          ShouldAdopt(disk, *revision, histories, !IsOrigin(index)));
   if (!should_adopt) return OkStatus();
   return CommitHead(index, revision, revision->publishes & ~(disk.head ? disk.head->publishes : 0),
                     task);
@@ -123,10 +124,13 @@ void Simulation::PollUpstreams(int index) {
   progress.urls.clear();
   progress.working_urls.clear();
   node.upstreams.clear();
-  // Each replica follows the origins and its neighbor.
+  // Each replica follows the origins and its neighbor. Only an offer names a standby.
   const int neighbor = index + 1 < std::ssize(nodes_) ? index + 1 : scenario_->origin_count;
   for (int other = 0; other < std::ssize(nodes_); ++other) {
-    if (other != index && (IsOrigin(other) || other == neighbor)) {
+    const bool is_known_origin =
+        IsOrigin(other) && (other == 0 || !scenario_->has_standby ||
+                            node.replica->core.record.origin_url == nodes_[other].url);
+    if (other != index && (is_known_origin || other == neighbor)) {
       progress.urls.push_back(nodes_[other].url);
     }
   }
