@@ -59,6 +59,5 @@ after 256 later publishes, which five attempts did not reproduce.
 - A publish that a guard refuses after the upload leaves its content on the servers until `gc`.
 - A reload ignores `allow-other` in the configuration file.
 - A transaction whose base revision a takeover has dropped is told to rebase, and is then refused.
-- The simulation now promotes the restarted server in its scenarios with a standby, so it no longer shows that a replaced origin recovers unaided.
-- `late_rotation_blocks_successor`, `fill_from_sibling_starves_readers` and `restored_successor_loses_its_replicas` passed in their last runs. They stay listed, because no test of the project shows a fix.
+- `fill_from_sibling_starves_readers` passed in its last runs. It stays listed, because no test of the project shows a fix.
 - The expected failures are not strict.

@@ -33,5 +33,7 @@ None.
 
 ## Tests
 
-Expected to fail: `test_tag_mount_reads_on_after_the_origin_has_lost_a_purge` and `test_publish_does_not_wait_for_a_purge`
+Expected to fail: `test_tag_mount_reads_on_after_the_origin_has_lost_a_purge`
 in tests/known_bugs/test_server_bugs.py.
+
+A publish no longer waits for a purge, which `APublishIsCommittedWhileThePacksAreRewritten` shows.

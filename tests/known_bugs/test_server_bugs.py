@@ -1,12 +1,10 @@
 """The open bugs of the origin, the replicas and purges. Each test states the correct behaviour."""
 
 import subprocess
-import tarfile
-import time
 
 import pytest
 
-from harness import ZENITH_BINARY, run_zenith
+from harness import run_zenith
 from harness.replication import EXIT_UNCONFIRMED, publish, start_group
 from harness.repositories import destroy_disk
 from test_replication import lose_unconfirmed_rotation
@@ -39,22 +37,3 @@ def test_tag_mount_reads_on_after_the_origin_has_lost_a_purge(cluster):
     cluster.origin.start()
     publish(cluster, "later")
     assert subprocess.check_output(["cat", mount.path / "app/tool"], timeout=60) == b"kept" * 1000
-
-
-def test_publish_does_not_wait_for_a_purge(cluster, tmp_path):
-    """Z93"""
-    cluster.start_origin()
-    with tarfile.open(tmp_path / "tree.tar", "w") as archive:
-        for index in range(300_000):
-            archive.addfile(tarfile.TarInfo(f"{index // 1000}/{index}"))
-    cluster.publish(tmp_path / "tree.tar", "tree")
-    (tmp_path / "tree.tar").unlink()
-    publish(cluster, "app")
-    start_time, latencies = time.monotonic(), []
-    command = ["purge", cluster.origin.url, "app/data", "--key", cluster.publisher_key]
-    with subprocess.Popen(["timeout", "120", ZENITH_BINARY, *command]) as purge:
-        while purge.poll() is None:
-            publish_time = time.monotonic()
-            cluster.run_publisher_command("tag", "stable", "0", "--force")
-            latencies.append(time.monotonic() - publish_time)
-    assert max(latencies) < (time.monotonic() - start_time) / 5
