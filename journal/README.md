@@ -15,7 +15,7 @@ An entry describes the code and the figures of its time, and names at its top an
 | Fetching | [HTTP transport](http-transport.md), [failover](failover.md), [backup proxies and published replicas](changing-sources.md), [slow and faulty sources](failure-model.md), [one verifier and one state machine](fetch-state-machine.md), [new mounts](new-mounts.md), [freshness and health](freshness.md), [retries of an unhealthy mount](read-health-retries.md), [miss latency](miss-latency.md) |
 | Prefetching | [Speculation](speculation.md), [cold start](cold-start.md), [profiles](access-profiles.md), [replaying traces](trace-replay.md), [preloading](preloading.md), [storing into the page cache](page-cache-stores.md), [one pipeline](prefetch-pipeline.md), [checkpoints](checkpoints.md), [an exact bound on waste](proven-use.md), [the CPU time of a cold start](cold-start-cpu.md), [the cost of preloaded names](preloaded-names.md), [proof by inotify](watched-reads.md), [proof by mapped pages](mapped-pages.md), [whole subtrees](bulk-subtrees.md), [where a large job waits](dense-jobs.md), [staying ahead of it](preload-pipeline.md), [unseen jobs](unseen-jobs.md), [FUSE, EROFS or composefs](kernel-interfaces.md) |
 | Traces | [Learning and pushing](trace-learning.md), [which traces are kept](trace-selection.md), [mapping to a rebuilt release](trace-inheritance.md), [a job right after a publish](early-jobs.md), [index pages and package trees](index-pages.md), [per directory](directory-traces.md), [a million files](sampled-traces.md), [live traces](live-traces.md), [exact sampling](exact-sampling.md), [what a replayed job reports](reported-files.md), [real programs](real-programs.md) |
-| The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [inode numbers](inode-numbers.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
+| The mount | [Revision switch](revision-switch.md), [path walks across a switch](walk-restart.md), [crash survival](mount-recovery.md), [bounds of memory](mount-bounds.md), [FUSE requests](fuse-requests.md), [asynchronous reads](asynchronous-read-path.md), [tool compatibility](tool-compatibility.md), [inode numbers](inode-numbers.md), [variant symlinks](variant-symlinks.md), [the memory budget](memory-budget.md), [isolating users](user-isolation.md), [tags and control of a mount](mount-policy.md) |
 | Deployment | [Job pinning](job-pinning.md), [the shared cache](shared-cache.md), [Kubernetes](csi-plugin.md), [proxy discovery](proxy-discovery.md), [unresolved revisions](unresolved-revisions.md), [privilege separation](privilege-separation.md), [automounters and remounts](system-mounts.md), [the portable program](portable-binary.md), [package changes](package-changes.md), [pilots](pilot-jobs.md), [exports](exports.md), [64-bit Arm](arm-packages.md) |
 | Scale | [Storms](storms.md), [the grid-scale run](grid-scale.md), [a release storm](release-storm.md), [40 machines](separate-machines.md), [saturated links](saturated-links.md), [where a storm's time goes](where-the-time-goes.md), [the storm after a publish](storm-after-publish.md) |
 | Targets | [Which speed targets are met and missed](targets.md), [the figures of 0.3.0 and 0.4.0](earlier-performance.md), [what the fixes since 0.5.0 cost](cost-of-fixes.md) |

@@ -12,7 +12,7 @@ import pytest
 from harness import run_zenith, wait_until
 from harness.cgroups import create_cgroup, write_cgroup_wrapper
 from harness.cluster import sum_metric
-from harness.processes import TIMEOUT_SECONDS
+from harness.processes import TIMEOUT_SECONDS, ZENITH_BINARY
 from test_replay_counts import list_page_residency
 
 LIMIT_BYTES = 128 << 20
@@ -62,6 +62,23 @@ def test_walk_and_removal_of_a_tree_whose_inodes_exceed_the_limit(
     cluster.run_publisher_command("rm", "nightly", "--force")
     limited_mount.wait_for_revision(copy_count + 1)
     assert os.listdir(limited_mount.path) == []
+
+
+def test_walk_of_more_files_than_a_table_under_ulimit_holds(cluster, tmp_path):
+    """The smallest table has 16 MiB, which hold 46,000 of these names."""
+    names = [f"{index // 100}/{index:0250}" for index in range(10_000)]
+    cluster.start_origin()
+    cluster.publish(dict.fromkeys(names, ""), "/nightly/0")
+    for index in range(1, 8):
+        cluster.run_publisher_command("cp", "nightly/0", f"nightly/{index}")
+    mount = cluster.start_mount()
+    mount.stop()
+    mount.binary = tmp_path / "limited-zenith"
+    mount.binary.write_text(f'#!/bin/sh\nexec prlimit --fsize={83 << 20} {ZENITH_BINARY} "$@"\n')
+    mount.binary.chmod(0o755)
+    walk = subprocess.run("du -a | wc -l", shell=True, text=True, capture_output=True,
+                          cwd=mount.start().path / "nightly", timeout=10 * TIMEOUT_SECONDS)
+    assert (walk.stdout, walk.stderr) == (f"{8 * (len(names) + 101) + 1}\n", "")
 
 
 def test_jobs_that_read_more_than_the_limit(cluster, limited_mount):

@@ -37,6 +37,11 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes) {
 
 uint64_t GetShareBytes(MemoryShare share) { return ComputeShareBytes(share, GetMemoryLimit()); }
 
+uint64_t GetResponseMemoryBytes() {
+  return GetShareBytes(kDownloadMemory) + GetShareBytes(kFetchedBlockMemory) +
+         GetShareBytes(kWriteBacklogMemory) + GetShareBytes(kPrefetchWindowMemory);
+}
+
 bool IsMemoryScarce() { return GetMemoryLimit() < kFixedBytes + kReferenceBudgetBytes; }
 
 uint64_t ComputeMaxInodeCount(uint64_t limit_bytes) {

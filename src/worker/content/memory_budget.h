@@ -15,6 +15,7 @@ inline constexpr MemoryShare kCatalogMemory{48};        // Decoded catalogs and 
 inline constexpr MemoryShare kDecodedBlockMemory{32};   // Plus what catalogs leave unused.
 inline constexpr MemoryShare kFetchedBlockMemory{24};   // Verified blocks, still compressed.
 inline constexpr MemoryShare kWriteBacklogMemory{40};   // Blocks on their way to the disk cache.
+inline constexpr MemoryShare kDownloadMemory{40, 16};   // Blocks on their way to waiting reads.
 inline constexpr MemoryShare kRecorderMemory{128, 64};  // The traces that jobs record.
 inline constexpr MemoryShare kPeerUploadMemory{32};     // Blocks on their way to other workers.
 inline constexpr MemoryShare kPageMapMemory{8};         // The model of the page cache.
@@ -33,6 +34,9 @@ uint64_t ComputeShareBytes(MemoryShare share, uint64_t limit_bytes);
 
 // Like ComputeShareBytes, for the limit that this process had at its first call. Thread-safe.
 uint64_t GetShareBytes(MemoryShare share);
+
+// Returns the sum of the shares whose blocks lie in response buffers. See SetResponseMemoryLimit.
+uint64_t GetResponseMemoryBytes();
 
 // True if the limit of GetShareBytes is so low that the kernel reclaims the mount's pages and
 // inodes while a job starts.

@@ -15,7 +15,7 @@ TEST(MemoryBudgetTest, AllSharesTogetherFitEveryLimit) {
     for (const MemoryShare share :
          {kCatalogMemory, kDecodedBlockMemory, kFetchedBlockMemory, kWriteBacklogMemory,
           kPrefetchWindowMemory, kPreloadBlockMemory, kTraceMemory, kRecorderMemory, kPageMapMemory,
-          kCacheIndexMemory, kHistoryMemory}) {
+          kCacheIndexMemory, kHistoryMemory, kDownloadMemory}) {
       EXPECT_GT(ComputeShareBytes(share, 0), 0);
       EXPECT_EQ(ComputeShareBytes(share, UINT64_MAX), share.max_mib * kMiB);
       total_bytes += ComputeShareBytes(share, limit_bytes);

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/buffer_pool.h"
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "worker/fuse/mount_point.h"
@@ -23,10 +24,10 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
                          SharedState* state, MountServerOptions options)
     : options_(std::move(options)),
       device_number_(state->device_number),
-      inode_limit_(options_.max_inode_count),
       context_(client, options_.variants, Channel(device_descriptor, options_.clone_descriptor),
                &state->nodes, first_revision, options_.max_inode_count, options_.serves_attributes,
                &state->hides_set_id_bits),
+      inode_limit_(context_.table().max_weighted_count()),
       walks_(&context_, options_.allows_other_users, options_.may_have_anonymous_callers,
              std::bind_front(&RequestLoop::ListPendingRequests, &loop_)),
       switcher_(&context_, &walks_, device_number_),
@@ -44,6 +45,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
             *client, dispatcher_, options_.on_unmount),
       background_thread_("fuse-switch", /*max_threads=*/1, /*max_queued_tasks=*/1),
       inode_thread_(std::bind_front(&MountServer::RunInodeThread, this)) {
+  SetResponseMemoryLimit(GetResponseMemoryBytes());
   state->omits_live_tree = options_.omits_live_tree;
   state->variant_digest = options_.variants.ComputeDigest();
   if (options_.preload.process != nullptr) StartPreloading();
@@ -55,6 +57,7 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
 }
 
 MountServer::~MountServer() {
+  is_stopping_ = true;
   context_.client().SetAdoptionCallback([](const Revision&) {});
   walks_.CancelWaits();
   if (reporter_.GetInterval()) warm_uses_.EndRound();
@@ -115,7 +118,11 @@ bool MountServer::HasExcessInodes() {
 }
 
 void MountServer::CheckInodeCount() {
-  if (HasExcessInodes()) WakeInodeThread();
+  const bool is_drop_due = !is_stopping_ && HasExcessInodes();
+  InodeTable& table = context_.table();
+  table.SetGrowthSuspended(is_drop_due &&
+                           inode_limit_.IsFarOverLimit(table.GetWeightedNodeCount()));
+  if (is_drop_due) WakeInodeThread();
 }
 
 void MountServer::WakeInodeThread() {
@@ -139,8 +146,8 @@ void MountServer::RunInodeThread(const std::stop_token& stop) {
 
 // The held files and their directories must leave the inode count well below its limit.
 std::vector<HeldFile> MountServer::ListHeldFiles() const {
-  return ListFilesToHold(context_.table(),
-                         std::min(vfs_tuning::kMaxHeldFileCount, options_.max_inode_count / 4));
+  return ListFilesToHold(context_.table(), std::min(vfs_tuning::kMaxHeldFileCount,
+                                                    context_.table().max_weighted_count() / 4));
 }
 
 void MountServer::RenewUsedFiles() {

@@ -80,9 +80,10 @@ class MountServer {
 
   const MountServerOptions options_;
   const dev_t device_number_;
-  InodeLimit inode_limit_;
   std::atomic<bool> has_inode_work_ = false;  // Wakes inode_thread_.
+  std::atomic<bool> is_stopping_ = false;     // No lookup waits for a drop that will never run.
   MountContext context_;
+  InodeLimit inode_limit_;
   WalkGuard walks_;
   RevisionSwitcher switcher_;
   SwitchPolicy policy_;

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <future>
 
+#include "base/buffer_pool.h"
 #include "worker/job/control_client.h"
 #include "worker/testing/mount_fixture.h"
 
@@ -169,6 +170,34 @@ TEST_F(MountServerTest, UnusedInodesAreDroppedBeyondTheLimit) {
   EXPECT_EQ(ListPath("many").size(), 2000);
   EXPECT_NE(mkdir(GetPath("new").c_str(), 0755), 0);
   EXPECT_EQ(errno, EROFS);
+}
+
+TEST_F(MountServerTest, ResponsesHaveAShareOfTheMemoryBudget) {
+  SetResponseMemoryLimit(UINT64_MAX);
+  Mount({});
+  EXPECT_LE(CountFreeResponseBytes(), GetResponseMemoryBytes());
+}
+
+TEST_F(MountServerTest, LookupsOfNewNamesWaitForASlowDrop) {
+  constexpr size_t kMaxInodeCount = 2000;
+  std::promise<void> release;
+  const auto drop_inodes = [released = release.get_future().share()] {
+    released.wait();
+    return OkStatus();
+  };
+  const FakeTree tree = MakeFiles("many/", 3 * kMaxInodeCount);
+  Mount(tree, {.max_inode_count = kMaxInodeCount, .drop_unused_inodes = drop_inodes});
+  std::future<bool> walk = std::async(std::launch::async, [&] {
+    return std::ranges::all_of(tree,
+                               [&](const auto& file) { return OpenPath(file.first).is_valid(); });
+  });
+  const InodeTable& table = mount_->server().table();
+  EXPECT_TRUE(WaitUntil([&] { return table.IsGrowthSuspended(); }));
+  EXPECT_EQ(walk.wait_for(std::chrono::seconds(1)), std::future_status::timeout);
+  EXPECT_LT(table.GetNodeCount(), 2 * kMaxInodeCount);
+  EXPECT_EQ(ReadPath(tree.begin()->first), tree.begin()->second);
+  release.set_value();
+  EXPECT_TRUE(walk.get()) << "a drop that frees nothing also ends the wait";
 }
 
 TEST_F(MountServerTest, DropOfUnusedInodesKeepsCachedContent) {

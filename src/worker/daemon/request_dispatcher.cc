@@ -23,6 +23,7 @@ namespace {
 constexpr uint32_t kProtocolMinorVersion = 31;
 constexpr uint32_t kMaxReadBytes = 1 << 20;
 constexpr uint32_t kBlockBytes = 4096;
+constexpr std::chrono::milliseconds kDropPollInterval{5};
 
 fuse_init_out MakeInitReply(const fuse_init_in& offer, const AccessObserver* observer,
                             ReclaimGuard reclaim_guard, bool is_external_mount) {
@@ -264,6 +265,8 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
       pinned_trees_.TryHideSymlink(request, parent, entry)) {
     return OkStatus();
   }
+  if (entry != nullptr && MustWaitForDrop(parent, *entry))
+    return call.DelayNextAttempt(kDropPollInterval);
   if (entry != nullptr) {
     context_.listing_preloader().ObserveLookup(request, parent, *directory->listing, call.reader());
   }
@@ -278,6 +281,15 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   ZENITH_ASSIGN_OR_RETURN(const bool is_sent,
                           walks_.TrySendLookupReply(request, parent, directory, entry));
   return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
+}
+
+// The drop itself looks up only names that have a node.
+bool RequestDispatcher::MustWaitForDrop(const Node& parent, const Entry& entry) const {
+  const InodeTable& table = context_.table();
+  if (!table.IsGrowthSuspended() || table.FindNode(ComputeChildKey(parent, entry)) != 0)
+    return false;
+  check_inode_count_();
+  return table.IsGrowthSuspended();
 }
 
 Status RequestDispatcher::RunControlCommand(const Request& request, const Node& node,

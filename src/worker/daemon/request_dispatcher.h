@@ -14,7 +14,8 @@ namespace zenith {
 // and normally no open, so the kernel serves whatever it has cached without a request. Thread-safe.
 class RequestDispatcher final : public RequestHandler {
  public:
-  // `check_inode_count` is called after every few requests, and must not block.
+  // `check_inode_count` is called after every few requests, and must not block. It updates
+  // InodeTable::IsGrowthSuspended.
   RequestDispatcher(MountContext* context, WalkGuard* walks, PinnedTrees* pinned_trees,
                     LiveTreeGuard* live_tree_guard, ControlServer* control,
                     ReclaimGuard reclaim_guard, bool is_external_mount,
@@ -42,6 +43,7 @@ class RequestDispatcher final : public RequestHandler {
  private:
   bool IsOwnRequest(const Request& request) const;
   Node GetNode(const Request& request) const;
+  bool MustWaitForDrop(const Node& parent, const Entry& entry) const;
   // Returns false if `request` needs its node.
   bool HandleWithoutNode(const Request& request);
   void ForgetBatch(const Request& request);

@@ -33,25 +33,21 @@ NodeKey ComputeVariableKey(uint32_t variable_id) {
   return {MixBits(~uint64_t{variable_id}), variable_id};
 }
 
-bool IsKnownToKernel(const NodeRecord& record) {
-  return record.kind != NodeKind::kFree && record.kind != NodeKind::kVariable &&
-         record.kind != NodeKind::kNumberTable && record.lookup_count > 0;
-}
-
 }  // namespace
 
 InodeTable::InodeTable(NodeStorage* storage, const Revision& first_revision,
                        size_t max_weighted_count)
-    : max_weighted_count_(max_weighted_count),
-      storage_(*storage),
+    : storage_(*storage),
       has_unlisted_path_node_(storage->end_id != 0),
-      graph_(storage, kNumberWordsPerNode * max_weighted_count) {
+      graph_(storage, kNumberWordsPerNode * max_weighted_count),
+      max_weighted_count_(std::min(max_weighted_count, storage->GetWordLimit() * sizeof(uint64_t) /
+                                                           kTypicalRecordBytes / 3)) {
   if (GetHistoryEntry(storage_.sequence).root.size == 0) storage_.history[0] = first_revision;
 }
 
 Node InodeTable::GetNode(NodeId id) const {
   const MutexLock lock(mutex_);
-  return MakeNode(id);
+  return graph_.HasRecord(id) ? MakeNode(id) : Node();
 }
 
 std::optional<Node> InodeTable::GetNodeByKey(const NodeKey& key) const {
@@ -118,7 +114,8 @@ size_t InodeTable::GetNodeCount() const {
 
 size_t InodeTable::GetWeightedNodeCount() const {
   const MutexLock lock(mutex_);
-  return std::max(graph_.node_count(), graph_.record_bytes() / kTypicalRecordBytes);
+  return std::max({graph_.node_count(), graph_.record_bytes() / kTypicalRecordBytes,
+                   graph_.IsNearlyFull() ? 2 * max_weighted_count_ : 0});
 }
 
 size_t InodeTable::GetNegativeCount() const {
@@ -200,7 +197,7 @@ bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, co
   const bool is_storage_full =
       storage_.end_id * sizeof(uint64_t) / kTypicalRecordBytes > max_weighted_count_ &&
       !graph_.HasFreeRecord(name.size());
-  if ((graph_.negative_count() >= kMaxNegativeCount || is_storage_full) &&
+  if ((graph_.negative_count() >= max_negative_count() || is_storage_full) &&
       graph_.FindNode(key) == 0)
     return false;
   NodeRecord initial = {};
@@ -216,19 +213,19 @@ bool InodeTable::AddNegativeLookup(const Node& parent, std::string_view name, co
 
 bool InodeTable::RetainNode(NodeId id) {
   const MutexLock lock(mutex_);
-  NodeRecord& record = graph_.GetRecord(id);
-  if (!IsKnownToKernel(record)) return false;
-  ++record.lookup_count;
+  if (!IsKnownToKernel(id)) return false;
+  ++graph_.GetRecord(id).lookup_count;
   return true;
 }
 
 bool InodeTable::HasLookups(NodeId id) const {
   const MutexLock lock(mutex_);
-  return IsKnownToKernel(graph_.GetRecord(id));
+  return IsKnownToKernel(id);
 }
 
 void InodeTable::ForgetLookups(NodeId id, uint64_t lookup_count) {
   const MutexLock lock(mutex_);
+  if (!graph_.HasRecord(id)) return;
   NodeRecord& record = graph_.GetRecord(id);
   record.lookup_count -= std::min(lookup_count, record.lookup_count);
   if (record.lookup_count > 0) return;
@@ -267,7 +264,7 @@ bool InodeTable::AreCallersChecked() const {
 std::vector<NodeId> InodeTable::RetainLiveDirectories() {
   std::vector<NodeId> ids;
   VisitRecords([&](NodeId id, NodeRecord& record) {
-    if (record.kind != NodeKind::kDirectory || record.revision_id != 0 || !IsKnownToKernel(record))
+    if (record.kind != NodeKind::kDirectory || record.revision_id != 0 || record.lookup_count == 0)
       return;
     ++record.lookup_count;
     ids.push_back(id);
@@ -300,24 +297,23 @@ std::vector<Revision> InodeTable::ListRevisions() const {
 
 void InodeTable::SetFileRevision(NodeId id, const Revision& revision) {
   const MutexLock lock(mutex_);
+  if (!graph_.HasRecord(id)) return;
   if (const NodeId revision_id = FindOrAddRevision(revision)) graph_.SetRevision(id, revision_id);
 }
 
 void InodeTable::RecordSentContent(NodeId id, uint64_t byte_count) {
   const MutexLock lock(mutex_);
+  if (!graph_.HasRecord(id)) return;
   uint32_t& page_count = graph_.GetRecord(id).sent_page_count;
   page_count =
       std::min<uint64_t>(page_count + (byte_count + kPageBytes - 1) / kPageBytes, UINT32_MAX);
 }
 
 void InodeTable::VisitRecords(absl::FunctionRef<void(NodeId, NodeRecord&)> visit) const {
-  NodeId id = kRootNodeId;
-  for (MutexLock lock(mutex_); id < storage_.end_id;) {
-    for (size_t count = 0; count < kNodesPerLock && id < storage_.end_id; ++count) {
-      NodeRecord& record = graph_.GetRecord(id);
-      visit(id, record);
-      id += record.word_count;
-    }
+  MutexLock lock(mutex_);
+  for (NodeId id = 0, count = 1; (id = graph_.FindNextRecord(id + 1)) != 0; ++count) {
+    visit(id, graph_.GetRecord(id));
+    if (count % kNodesPerLock != 0) continue;
     lock.unlock();
     std::this_thread::sleep_for(kLockPause);
     lock.lock();
@@ -366,7 +362,10 @@ absl::flat_hash_map<uint32_t, uint64_t> InodeTable::ListVariables() const {
 std::vector<NodeId> InodeTable::MarkNegatives() {
   const MutexLock lock(mutex_);
   std::vector<NodeId> ids = graph_.ListNodes(NodeKind::kNegative);
-  for (const NodeId id : ids) graph_.GetRecord(id).is_settling = true;
+  for (const NodeId id : ids) {
+    graph_.GetRecord(id).is_settling = true;
+    graph_.HoldNode(id);
+  }
   return ids;
 }
 
@@ -374,19 +373,21 @@ void InodeTable::RemoveMarkedNegatives(std::span<const NodeId> ids) {
   const MutexLock lock(mutex_);
   for (const NodeId id : ids) {
     if (graph_.GetRecord(id).is_settling) graph_.GetRecord(id).is_cached = false;
-    graph_.FreeIfUnused(id);
   }
 }
 
 void InodeTable::BeginSwitch() {
   const MutexLock lock(mutex_);
-  graph_.SetFreesDeferred(true);
+  is_switch_running_ = true;
 }
 
 std::vector<KnownChild> InodeTable::ListChildren(NodeId directory_id) const {
   const MutexLock lock(mutex_);
   std::vector<KnownChild> children;
-  for (const NodeId id : graph_.ListChildren(directory_id)) children.push_back(MakeKnownChild(id));
+  for (const NodeId id : graph_.ListChildren(directory_id)) {
+    children.push_back(MakeKnownChild(id));
+    if (is_switch_running_) graph_.HoldNode(id);
+  }
   return children;
 }
 
@@ -410,6 +411,7 @@ bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> inva
                               std::span<const NodeId> changed_directory_ids) {
   const MutexLock lock(mutex_);
   const NodeId old_revision_id = FindOrAddRevision(GetHistoryEntry(storage_.sequence));
+  if (old_revision_id != 0) graph_.HoldNode(old_revision_id);
   for (const NodeId id : invalidated_ids) {
     NodeRecord& record = graph_.GetRecord(id);
     if (record.kind == NodeKind::kFile && record.revision_id == 0)
@@ -417,7 +419,6 @@ bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> inva
     std::atomic_ref(record.is_cached).store(false, std::memory_order_release);
     graph_.FreeIfUnused(id);
   }
-  graph_.FreeIfUnused(old_revision_id);
   for (const NodeId id : changed_directory_ids) MarkDirectoryChanged(id);
   attribute_request_counts_.clear();
   const uint32_t next_sequence = storage_.sequence + 1;
@@ -431,8 +432,8 @@ bool InodeTable::CommitSwitch(const Revision& next, std::span<const NodeId> inva
 void InodeTable::EndSwitch() {
   MutexLock lock(mutex_);
   is_caching_suspended_ = false;
-  graph_.SetFreesDeferred(false);
-  while (!graph_.FreeDeferredNodes(kNodesPerLock)) {
+  is_switch_running_ = false;
+  while (!graph_.ReleaseHeldNodes(kNodesPerLock)) {
     lock.unlock();
     std::this_thread::sleep_for(kLockPause);
     lock.lock();
@@ -461,6 +462,13 @@ NodeId InodeTable::FindOrAddRevision(const Revision& revision) {
 
 bool InodeTable::IsCacheable(const Node& node) const {
   return !node.is_live() || (!is_caching_suspended_ && node.sequence == storage_.sequence);
+}
+
+bool InodeTable::IsKnownToKernel(NodeId id) const {
+  if (!graph_.HasRecord(id)) return false;
+  const NodeRecord& record = graph_.GetRecord(id);
+  return record.kind != NodeKind::kVariable && record.kind != NodeKind::kNumberTable &&
+         record.lookup_count > 0;
 }
 
 KnownChild InodeTable::MakeKnownChild(NodeId id) const {

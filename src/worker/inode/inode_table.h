@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <optional>
 #include <span>
 #include <string>
@@ -66,10 +67,11 @@ struct LookupResult {
 // Records what the kernel knows of the mount: every inode, and every name that it caches as absent
 // from the live tree. Because a reply may be cached only after it is recorded here, a switch can
 // find all that it has to invalidate. The records are in shared memory and survive the process.
-// Thread-safe. Node IDs must be ones that the kernel or a running switch still holds.
+// Thread-safe. Node IDs must be ones that the kernel or a running switch still holds. Once a node
+// is freed, its ID names another node or none, for which GetNode returns one of the kind kFree.
 class InodeTable {
  public:
-  // Beyond this many recorded absent names, further ones are not cached.
+  // The upper bound of max_negative_count.
   static constexpr size_t kMaxNegativeCount = 1 << 18;
 
   // `first_revision` becomes the live one if `storage` is empty. Absent names, whose lengths any
@@ -77,6 +79,16 @@ class InodeTable {
   // Three times that many files get 32-bit inode numbers.
   InodeTable(NodeStorage* storage, const Revision& first_revision,
              size_t max_weighted_count = UINT32_MAX);
+
+  // The weighted node count beyond which unused inodes must be dropped: `max_weighted_count`, or a
+  // third of what `storage` can hold. The rest is for the growth during a drop, and for gaps.
+  size_t max_weighted_count() const { return max_weighted_count_; }
+  // Beyond this many recorded absent names, further ones are not cached.
+  size_t max_negative_count() const { return std::min(kMaxNegativeCount, max_weighted_count_ / 2); }
+
+  // While growth is suspended, callers delay the lookups that would add a node.
+  void SetGrowthSuspended(bool is_suspended) { is_growth_suspended_ = is_suspended; }
+  bool IsGrowthSuspended() const { return is_growth_suspended_; }
 
   Node GetNode(NodeId id) const;
   Revision GetLiveRevision() const;
@@ -90,7 +102,8 @@ class InodeTable {
   // Returns the inode number that a node with `key` has, or will get. No other file ever gets it.
   uint64_t AssignInodeNumber(const NodeKey& key, bool is_hard_link = false);
   size_t GetNodeCount() const;
-  // Like GetNodeCount, but nodes with long names count as several.
+  // Like GetNodeCount, but nodes with long names count as several. A nearly full table counts as at
+  // least twice max_weighted_count, however much of it is gaps.
   size_t GetWeightedNodeCount() const;
   size_t GetNegativeCount() const;
 
@@ -148,7 +161,8 @@ class InodeTable {
 
   // The steps of a switch, in order; one switch at a time. EndSwitch may follow any step.
   //
-  // From BeginSwitch on, no node ID is reused.
+  // The nodes that ListChildren and MarkNegatives return are held until EndSwitch, with their
+  // ancestors. All others are freed as usual, however long the switch takes.
   void BeginSwitch();
   std::vector<KnownChild> ListChildren(NodeId directory_id) const;
   KnownChild GetKnownChild(NodeId id) const;
@@ -174,12 +188,15 @@ class InodeTable {
   bool IsCacheable(const Node& node) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   KnownChild MakeKnownChild(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void MarkDirectoryChanged(NodeId id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool IsKnownToKernel(NodeId id) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const size_t max_weighted_count_;
   mutable AdaptiveMutex mutex_;
   NodeStorage& storage_ ABSL_GUARDED_BY(mutex_);
   bool has_unlisted_path_node_ ABSL_GUARDED_BY(mutex_);  // See CommitSwitch.
-  NodeGraph graph_ ABSL_GUARDED_BY(mutex_);
+  mutable NodeGraph graph_ ABSL_GUARDED_BY(mutex_);      // ListChildren holds nodes.
+  const size_t max_weighted_count_;
+  std::atomic<bool> is_growth_suspended_ = false;
+  bool is_switch_running_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_caching_suspended_ ABSL_GUARDED_BY(mutex_) = false;
   bool are_callers_checked_ ABSL_GUARDED_BY(mutex_) = false;
   // By directory and listing version, the last sequence number of a version that its record no

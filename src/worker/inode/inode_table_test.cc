@@ -1,9 +1,11 @@
 #include "worker/inode/inode_table.h"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/testing/status_matchers.h"
@@ -53,6 +55,19 @@ class InodeTableTest : public testing::Test {
       table.ForgetLookups(file.id, 1);
     }
     return numbers;
+  }
+
+  // Returns the IDs of the files. Their keys are distinct for each `name_size`.
+  static std::vector<NodeId> AddFiles(InodeTable& table, NodeId parent_id, size_t file_count,
+                                      size_t name_size) {
+    std::vector<NodeId> ids;
+    for (uint64_t index = 1; index <= file_count; ++index) {
+      ids.push_back(table
+                        .AddLookup(table.GetNode(parent_id), std::string(name_size, '\1'),
+                                   NodeKind::kFile, {MixBits(index << 8 | name_size), parent_id})
+                        .id);
+    }
+    return ids;
   }
 
   InodeTable OpenTable() { return {&state_file_.state().nodes, MakeRevision(1)}; }
@@ -240,6 +255,97 @@ TEST_F(InodeTableTest, AbsentNamesAreBoundedAndReclaimed) {
   table.RemoveMarkedNegatives(ids);
   table.EndSwitch();
   EXPECT_EQ(table.GetNodeCount(), 2) << "the root and the name that was looked up again";
+}
+
+TEST_F(InodeTableTest, FreedMemoryServesNamesOfAnyLength) {
+  constexpr size_t kFileCount = 2000;
+  InodeTable table = OpenTable();
+  for (size_t name_size = 1; name_size <= 255; name_size += 8) {
+    const std::vector<NodeId> ids = AddFiles(table, kRootNodeId, kFileCount, name_size);
+    // The last file stays in use, so the storage cannot be truncated.
+    for (const NodeId id : std::span(ids).first(kFileCount - 1)) table.ForgetLookups(id, 1);
+  }
+  EXPECT_LT(state_file_.state().nodes.end_id * 8, 1.1 * kFileCount * (sizeof(NodeRecord) + 256));
+}
+
+TEST_F(InodeTableTest, FreedMemoryAtTheEndReturnsToTheKernel) {
+  const auto count_file_blocks = [&] {
+    struct stat attributes = {};
+    EXPECT_EQ(fstat(state_file_.descriptor(), &attributes), 0);
+    return attributes.st_blocks;
+  };
+  InodeTable table(&state_file_.state().nodes, MakeRevision(1), /*max_weighted_count=*/1000);
+  const std::vector<NodeId> ids = AddFiles(table, kRootNodeId, 100'000, 255);
+  const blkcnt_t peak_block_count = count_file_blocks();
+  for (const NodeId id : ids) table.ForgetLookups(id, 1);
+  EXPECT_LT(count_file_blocks(), peak_block_count / 4);
+}
+
+TEST_F(InodeTableTest, FreedIdInsideAnotherRecordNamesNoNode) {
+  InodeTable table = OpenTable();
+  const std::vector<NodeId> freed_ids = AddFiles(table, kRootNodeId, 5, 1);
+  for (const NodeId id : freed_ids) table.ForgetLookups(id, 1);
+  const NodeId file_id = AddFiles(table, kRootNodeId, 1, 255).front();
+  ASSERT_EQ(file_id, freed_ids.front());
+  for (const NodeId id : std::span(freed_ids).subspan(1)) {
+    EXPECT_FALSE(table.RetainNode(id));
+    EXPECT_EQ(table.GetNode(id).kind, NodeKind::kFree);
+    table.ForgetLookups(id, 1);
+    table.RecordSentContent(id, 1);
+  }
+  EXPECT_EQ(table.GetNode(file_id).path, std::string(255, '\1'));
+}
+
+TEST_F(InodeTableTest, ChainOfRecordsStaysReadableForEarlierVersions) {
+  InodeTable table = OpenTable();
+  const NodeStorage& storage = state_file_.state().nodes;
+  std::mt19937 random(1);
+  std::vector<NodeId> ids;
+  for (int round = 0; round < 200; ++round) {
+    std::ranges::copy(AddFiles(table, kRootNodeId, random() % 2000, 1 + random() % 255),
+                      std::back_inserter(ids));
+    std::ranges::shuffle(ids, random);
+    for (const size_t kept_count = random() % (ids.size() + 1); ids.size() > kept_count;
+         ids.pop_back())
+      table.ForgetLookups(ids.back(), 1);
+    std::set<NodeId> found_ids;
+    NodeId id = kRootNodeId;
+    while (id < storage.end_id) {
+      const auto& record = reinterpret_cast<const NodeRecord&>(storage.words[id]);
+      ASSERT_THAT(record.word_count, testing::AllOf(testing::Ge(1), testing::Le(40)));
+      if (record.kind == NodeKind::kFile) found_ids.insert(id);
+      id += record.word_count;
+    }
+    ASSERT_EQ(id, storage.end_id);
+    ASSERT_TRUE(found_ids == std::set<NodeId>(ids.begin(), ids.end()));
+  }
+}
+
+TEST_F(InodeTableTest, SwitchHoldsOnlyTheNodesThatItHasListed) {
+  InodeTable table = OpenTable();
+  const NodeId listed_id = AddChild(table, kRootNodeId, "listed", NodeKind::kDirectory).id;
+  table.BeginSwitch();
+  ASSERT_EQ(table.ListChildren(kRootNodeId).size(), 1);
+  for (const NodeId id : AddFiles(table, listed_id, 100, 8)) table.ForgetLookups(id, 1);
+  table.ForgetLookups(listed_id, 1);
+  EXPECT_EQ(table.GetNodeCount(), 2);
+  EXPECT_EQ(table.GetKnownChild(listed_id).name, "listed");
+  table.EndSwitch();
+  EXPECT_EQ(table.GetNodeCount(), 1);
+}
+
+TEST_F(InodeTableTest, SmallStorageExceedsItsLimitBeforeItIsFull) {
+  state_file_.state().nodes.SetWordLimit(100'000);
+  InodeTable table = OpenTable();
+  const std::vector<NodeId> ids = AddFiles(table, kRootNodeId, 9700, 1);
+  ASSERT_NE(ids.back(), 0);
+  EXPECT_GT(table.GetWeightedNodeCount(), 2 * table.max_weighted_count());
+  // Few nodes remain, but no gap between them holds a long name.
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (index % 5 != 0) table.ForgetLookups(ids[index], 1);
+  }
+  ASSERT_LT(table.GetNodeCount(), table.max_weighted_count());
+  EXPECT_EQ(table.GetWeightedNodeCount(), 2 * table.max_weighted_count());
 }
 
 [[noreturn]] void ChurnTable(InodeTable table, NodeId directory_id, uint32_t seed) {

@@ -8,10 +8,16 @@
 #include <utility>
 
 namespace zenith {
+namespace {
+
+// The index by key shrinks once it is larger than this and at most an eighth full.
+constexpr size_t kMinShrunkIndexCapacity = 1 << 16;
+
+}  // namespace
 
 NodeGraph::NodeGraph(NodeStorage* storage, size_t number_word_count)
     : allocator_(storage), ids_by_key_(0, KeyTraits{&allocator_}, KeyTraits{&allocator_}) {
-  if (allocator_.GetRecord(kRootNodeId).kind == NodeKind::kFree) {
+  if (!HasRecord(kRootNodeId)) {
     NodeRecord root = {};
     root.kind = NodeKind::kDirectory;
     root.lookup_count = 1;
@@ -24,7 +30,7 @@ NodeGraph::NodeGraph(NodeStorage* storage, size_t number_word_count)
   for (const NodeId id : ids) {
     GetRecord(id).reference_count = 0;
     GetRecord(id).first_child_id = 0;
-    GetRecord(id).is_free_deferred = false;
+    GetRecord(id).is_held = false;
   }
   ids_by_key_.reserve(ids.size());
   for (const NodeId id : ids) IndexNode(id);
@@ -140,15 +146,11 @@ void NodeGraph::FreeIfUnused(NodeId id) {
   while (!candidate_ids.empty()) {
     id = candidate_ids.back();
     candidate_ids.pop_back();
-    NodeRecord& record = GetRecord(id);
-    if (id <= kRootNodeId || record.kind == NodeKind::kFree) continue;
-    if (record.lookup_count > 0 || record.reference_count > 0) continue;
+    if (id <= kRootNodeId || !HasRecord(id)) continue;
+    const NodeRecord& record = GetRecord(id);
+    if (record.lookup_count > 0 || record.reference_count > 0 || record.is_held) continue;
     // The kernel counts no lookups of absent names.
     if (record.kind == NodeKind::kNegative && record.is_cached) continue;
-    if (frees_deferred_) {
-      if (!std::exchange(record.is_free_deferred, true)) deferred_ids_.push_back(id);
-      continue;
-    }
     if (record.kind == NodeKind::kNegative) {
       --negative_count_;
     } else if (!record.is_regular_file && record.parent_id != 0) {
@@ -164,16 +166,22 @@ void NodeGraph::FreeIfUnused(NodeId id) {
     candidate_ids.push_back(record.revision_id);
     allocator_.FreeRecord(id);
   }
+  if (ids_by_key_.capacity() > std::max(kMinShrunkIndexCapacity, 8 * ids_by_key_.size()))
+    ids_by_key_.rehash(0);
 }
 
-bool NodeGraph::FreeDeferredNodes(size_t max_count) {
-  for (; max_count > 0 && !deferred_ids_.empty(); --max_count) {
-    const NodeId id = deferred_ids_.front();
-    deferred_ids_.pop_front();
-    GetRecord(id).is_free_deferred = false;
+void NodeGraph::HoldNode(NodeId id) {
+  if (!std::exchange(GetRecord(id).is_held, true)) held_ids_.push_back(id);
+}
+
+bool NodeGraph::ReleaseHeldNodes(size_t max_count) {
+  for (; max_count > 0 && !held_ids_.empty(); --max_count) {
+    const NodeId id = held_ids_.front();
+    held_ids_.pop_front();
+    GetRecord(id).is_held = false;
     FreeIfUnused(id);
   }
-  return deferred_ids_.empty();
+  return held_ids_.empty();
 }
 
 void NodeGraph::IndexNode(NodeId id) {

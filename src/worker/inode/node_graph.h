@@ -24,6 +24,9 @@ class NodeGraph {
   NodeGraph(NodeStorage* storage, size_t number_word_count);
 
   NodeRecord& GetRecord(NodeId id) const { return allocator_.GetRecord(id); }
+  bool HasRecord(NodeId id) const { return allocator_.HasRecord(id); }
+  NodeId FindNextRecord(NodeId id) const { return allocator_.FindNextRecord(id); }
+  bool IsNearlyFull() const { return allocator_.IsNearlyFull(); }
   bool HasFreeRecord(size_t name_size) const { return allocator_.HasFreeRecord(name_size); }
   uint64_t GetInodeNumber(NodeId id) const;
   // Returns the inode number of `key`, which needs no node.
@@ -46,10 +49,10 @@ class NodeGraph {
 
   // Frees the node if nothing refers to it, and then the nodes that only it referred to.
   void FreeIfUnused(NodeId id);
-  // While frees are deferred, no node ID changes its meaning.
-  void SetFreesDeferred(bool deferred) { frees_deferred_ = deferred; }
-  // Performs up to `max_count` of the frees that were deferred. Returns true if none is left.
-  bool FreeDeferredNodes(size_t max_count);
+  // Keeps the node and its ancestors until ReleaseHeldNodes, so that `id` keeps its meaning.
+  void HoldNode(NodeId id);
+  // Releases up to `max_count` of the held nodes. Returns true if none is left.
+  bool ReleaseHeldNodes(size_t max_count);
 
   // Returns true if a directory or link of the live tree was freed since the last call.
   bool TakeFreedPathNodeFlag() { return std::exchange(has_freed_path_node_, false); }
@@ -86,9 +89,8 @@ class NodeGraph {
   InodeNumberTable numbers_;
   size_t record_bytes_ = 0;
   size_t negative_count_ = 0;
-  bool frees_deferred_ = false;
   bool has_freed_path_node_ = false;
-  std::deque<NodeId> deferred_ids_;
+  std::deque<NodeId> held_ids_;
 };
 
 }  // namespace zenith

@@ -2,6 +2,9 @@
 // kSharedStateVersion.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -56,8 +59,8 @@ struct NodeRecord {
   // A live directory whose old attributes may still be in the kernel's inode, or an absent name
   // that is being evicted.
   bool is_settling;
-  bool is_regular_file;   // If set, no path walk continues after this node.
-  bool is_free_deferred;  // Reset by each mount daemon.
+  bool is_regular_file;  // If set, no path walk continues after this node.
+  bool is_held;          // See NodeGraph::HoldNode. Reset by each mount daemon.
   InodeNumbering numbering;
   NodeId parent_id;
   NodeId revision_id;  // The kRevision node that it is read from, or 0 for the live revision.
@@ -102,26 +105,59 @@ struct NodeStorage {
 
 static_assert(sizeof(NodeRecord) == 64, "NodeRecord is part of the shared state's layout");
 
-// Allocates records in a NodeStorage, with one free list per record size. Not thread-safe.
+// Allocates records in a NodeStorage. Adjacent free records form a gap, and a new record takes the
+// first gap that fits. So free memory serves names of any length, and collects at the end of the
+// storage, where it is returned to the kernel. Not thread-safe.
+//
+// The storage stays a chain of records of at most kMaxRecordWordCount words, which all versions can
+// follow. A free record may be as short as one word.
 class NodeAllocator {
  public:
   // Adopts the records that `storage` already holds.
   explicit NodeAllocator(NodeStorage* storage);
 
+  // An ID that was freed may lie inside another record, so check such an ID with HasRecord first.
   NodeRecord& GetRecord(NodeId id) const {
     return *reinterpret_cast<NodeRecord*>(&storage_.words[id]);
   }
+  // True if a record in use starts at `id`.
+  bool HasRecord(NodeId id) const {
+    return id / 64 < record_bitmap_.size() && (record_bitmap_[id / 64] >> id % 64 & 1) != 0;
+  }
+  // Returns the first record in use from `id` on, or 0.
+  NodeId FindNextRecord(NodeId id) const;
   // Returns the IDs of all records in use.
   std::vector<NodeId> ListRecords() const;
   // True if a record with a name of `name_size` bytes needs no new storage.
   bool HasFreeRecord(size_t name_size) const;
+  // True if a record with the longest name would go into the last sixteenth of the storage.
+  bool IsNearlyFull() const;
   // Stores a copy of `record` and `name` (at most 255 bytes). Returns 0 if the storage is full.
   NodeId AllocateRecord(NodeRecord record, std::string_view name);
   void FreeRecord(NodeId id);
 
  private:
+  static constexpr uint32_t kMaxRecordWordCount = (sizeof(NodeRecord) + 256) / 8;
+  using Gaps = absl::btree_map<NodeId, uint32_t>;  // Word counts by first word.
+
+  // Returns the first gap of at least `word_count` words, or 0.
+  NodeId FindGap(uint32_t word_count) const;
+  // These two return the ID of a free record of `word_count` words, or 0.
+  NodeId TakeFromGap(uint32_t word_count);
+  NodeId AppendFreeRecord(uint32_t word_count);
+  void WriteFreeRecord(NodeId id, uint32_t word_count);
+  void SetRecordBit(NodeId id, bool is_used);
+  // Merges the words with the adjacent gaps.
+  void AddFreeWords(NodeId id, uint32_t word_count);
+  void InsertGap(NodeId id, uint32_t word_count);
+  uint32_t EraseGap(Gaps::iterator gap);
+  void TruncateStorage(NodeId end_id);
+
   NodeStorage& storage_;
-  std::array<std::vector<NodeId>, (sizeof(NodeRecord) + 256) / 8 + 1> free_ids_by_word_count_;
+  std::vector<uint64_t> record_bitmap_;  // One bit per word.
+  Gaps gaps_;
+  // The last element also has the larger gaps.
+  std::array<absl::btree_set<NodeId>, kMaxRecordWordCount + 1> gap_ids_by_word_count_;
 };
 
 }  // namespace zenith

@@ -133,6 +133,7 @@ bool MustDiscardListing(const Node& node, const Entry& directory, ListingCookie 
 
 // A replay needs the inodes in any case, and would otherwise send a LOOKUP for each.
 bool MayCreateInodes(MountContext& context, const Request& request) {
+  if (context.table().IsGrowthSuspended()) return false;
   return context.table().GetNodeCount() < vfs_tuning::kMaxNodeCountForListings ||
          (context.preloader().IsOwnRequest(request) && !context.listing_preloader().IsTreeWalk());
 }

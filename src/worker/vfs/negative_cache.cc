@@ -27,7 +27,7 @@ void NegativeCache::WaitUntilExpired() const {
 }
 
 bool NegativeCache::HasExcessEntries() const {
-  return table_.GetNegativeCount() >= InodeTable::kMaxNegativeCount / 2;
+  return table_.GetNegativeCount() >= table_.max_negative_count() / 2;
 }
 
 Status NegativeCache::EvictEntries() {
