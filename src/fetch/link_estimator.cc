@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/logging.h"
 
@@ -25,6 +26,11 @@ constexpr double kMinRise = 1.25;
 // round trip would take over the link.
 constexpr double kLimitGrowth = 1.02;
 constexpr double kLimitReduction = 0.8;
+constexpr Duration kDelayResolution = milliseconds(10);
+// On a link that really is slow, each expiry lets speculation compete with readers for five
+// samples. So the lifetime of the verdict doubles, up to about a minute of use.
+constexpr size_t kInitialSlowSampleCount = 12;
+constexpr size_t kMaxLifetimeDoublings = 4;
 
 }  // namespace
 
@@ -33,6 +39,7 @@ LinkSample& LinkSample::operator+=(const LinkSample& other) {
   busy_duration += other.busy_duration;
   received_bytes += other.received_bytes;
   has_loss |= other.has_loss;
+  delay_byte_seconds += other.delay_byte_seconds;
   return *this;
 }
 
@@ -41,17 +48,44 @@ double LinkSample::GetBytesPerSecond() const {
 }
 
 void LinkEstimator::RecordPeriod(const LinkSample& period, MonotonicTime now) {
-  if (period.received_bytes > 0) last_receive_time_ = now;
+  if (period.received_bytes > 0) {
+    // The slow starts and losses of separate uses would add up to a saturation.
+    if (now - std::exchange(last_receive_time_, now) > kSaturationLifetime) samples_ = {};
+  }
   samples_.front() += period;
   max_window_bytes_ += period.received_bytes;
   if (samples_.front().duration <
       std::clamp(round_trip_time() * 5 / 2, kMinSampleTime, kMaxSampleTime))
     return;
   EvaluateSamples(now);
+  ExpireSlowRate();
   std::shift_right(samples_.begin(), samples_.end(), 1);
   samples_.front() = {};
-  is_slow_ = bytes_per_second_ * ToSeconds(std::max(kMinWindowTime, 3 * round_trip_time())) <
-             kTypicalPackBytes;
+  is_slow_ = bytes_per_second_ < GetMinFastBytesPerSecond();
+}
+
+double LinkEstimator::GetMinFastBytesPerSecond() const {
+  return kTypicalPackBytes / ToSeconds(std::max(kMinWindowTime, 3 * round_trip_time()));
+}
+
+bool LinkEstimator::IsLatencyBound(const LinkSample& sample) const {
+  return sample.delay_byte_seconds < static_cast<double>(sample.received_bytes) *
+                                         ToSeconds(2 * round_trip_time() + kDelayResolution);
+}
+
+void LinkEstimator::ExpireSlowRate() {
+  if (SumSamples(samples_.size()).GetBytesPerSecond() >= GetMinFastBytesPerSecond()) {
+    expiry_count_ = 0;
+  }
+  if (bytes_per_second_ >= GetMinFastBytesPerSecond() || !IsLatencyBound(samples_.front()) ||
+      ++latency_bound_count_ < kInitialSlowSampleCount << expiry_count_) {
+    return;
+  }
+  // One halving by EvaluateSamples makes the link slow again.
+  bytes_per_second_ = kSteadyGain * GetMinFastBytesPerSecond();
+  rate_limit_.reset();
+  latency_bound_count_ = 0;
+  expiry_count_ = std::min(expiry_count_ + 1, kMaxLifetimeDoublings);
 }
 
 void LinkEstimator::EvaluateSamples(MonotonicTime now) {
@@ -67,9 +101,12 @@ void LinkEstimator::EvaluateSamples(MonotonicTime now) {
   const size_t min_sample_count = is_measured ? samples_.size() : 3;
   for (size_t sample_count = samples_.size(); sample_count >= min_sample_count; --sample_count) {
     if (!IsSaturated(sample_count)) continue;
-    bytes_per_second_ = std::max(SumSamples(sample_count).GetBytesPerSecond(),
-                                 is_measured ? bytes_per_second_ / 2 : 0);
     saturation_time_ = now;
+    if (const LinkSample total = SumSamples(sample_count); !IsLatencyBound(total)) {
+      bytes_per_second_ =
+          std::max(total.GetBytesPerSecond(), is_measured ? bytes_per_second_ / 2 : 0);
+      latency_bound_count_ = 0;
+    }
     break;
   }
   bytes_per_second_ = std::max(bytes_per_second_, recent_rate);
@@ -81,9 +118,9 @@ void LinkEstimator::EvaluateSamples(MonotonicTime now) {
   }
   LogDebug(
       "link: sample {:.0f} B/s, loss {}, saturated {}, estimate {:.0f} B/s, limit {:.0f} B/s, "
-      "round trip {:.3f} s",
+      "round trip {:.3f} s, latency-bound {}",
       samples_.front().GetBytesPerSecond(), has_loss, saturation_time_ == now, bytes_per_second_,
-      rate_limit_.value_or(0), ToSeconds(round_trip_time()));
+      rate_limit_.value_or(0), ToSeconds(round_trip_time()), IsLatencyBound(samples_.front()));
 }
 
 bool LinkEstimator::IsSaturated(size_t sample_count) const {

@@ -19,11 +19,14 @@ struct LinkSample {
   Duration busy_duration{0};  // With a body in progress.
   uint64_t received_bytes = 0;
   bool has_loss = false;
+  double delay_byte_seconds = 0;  // The sum of each received byte's time since its request.
 };
 
 // A low throughput may mean few requests or TCP slow start. So any sample raises the estimate, but
-// only saturation lowers it: a busy link whose throughput is steady or that keeps losing packets.
-// journal/failure-model.md has the measurements. Not thread-safe.
+// only saturation lowers it: a busy link that delays its bytes, and whose throughput is steady or
+// that keeps losing packets. A slow link gets too few requests to show a higher rate, so that
+// verdict expires unless saturation renews it. journal/failure-model.md and
+// journal/bugs/fast-link-counts-as-slow.md have the measurements. Not thread-safe.
 class LinkEstimator {
  public:
   // As in TCP slow start, the window grows from its initial size by at most the bytes received.
@@ -59,7 +62,11 @@ class LinkEstimator {
 
   LinkSample SumSamples(size_t sample_count) const;
   bool IsSaturated(size_t sample_count) const;
+  // True if the requests were answered so soon that their number, not the link, set the throughput.
+  bool IsLatencyBound(const LinkSample& sample) const;
+  double GetMinFastBytesPerSecond() const;
   void EvaluateSamples(MonotonicTime now);
+  void ExpireSlowRate();
 
   uint64_t max_window_bytes_;
   double bytes_per_second_ = kInitialBytesPerSecond;
@@ -69,6 +76,8 @@ class LinkEstimator {
   std::array<LinkSample, 5> samples_;  // The newest, which is incomplete, comes first.
   std::optional<MonotonicTime> saturation_time_;
   MonotonicTime last_receive_time_;
+  size_t latency_bound_count_ = 0;  // Of samples on a slow link, since its last saturation.
+  size_t expiry_count_ = 0;         // Since the link last delivered at a fast rate.
 };
 
 }  // namespace zenith

@@ -109,6 +109,7 @@ void LinkScheduler::MeasureTransfers(MonotonicTime now) {
 }
 
 void LinkScheduler::MeasureTransfer(LinkTransfer& transfer, MonotonicTime now) {
+  if (!transfer.is_using_link_) transfer.use_time_ = now;
   const HttpCall* call = transfer.GetLeadingCall();
   if (call == nullptr) {
     transfer.is_using_link_ = false;
@@ -122,7 +123,10 @@ void LinkScheduler::MeasureTransfer(LinkTransfer& transfer, MonotonicTime now) {
       progress.body_size.value_or(std::max(transfer.expected_bytes_, progress.body_bytes));
   const uint64_t previous_bytes = std::exchange(transfer.received_bytes_, progress.body_bytes);
   if (progress.body_bytes > previous_bytes) {
-    period_.received_bytes += progress.body_bytes - previous_bytes;
+    const uint64_t new_bytes = progress.body_bytes - previous_bytes;
+    period_.received_bytes += new_bytes;
+    period_.delay_byte_seconds +=
+        static_cast<double>(new_bytes) * ToSeconds(now - transfer.use_time_);
     transfer.progress_time_ = now;
     transfer.is_using_link_ = progress.body_bytes != progress.body_size;
     return;
@@ -182,7 +186,7 @@ void LinkScheduler::StartQueuedTransfers(FairQueue<LinkTransfer*>& queue, Monoto
     active_transfers_.push_back(&transfer);
     transfer.state_ = LinkTransfer::State::kActive;
     transfer.is_using_link_ = true;
-    transfer.progress_time_ = now;
+    transfer.progress_time_ = transfer.use_time_ = now;
     AddLoad(transfer, now);
     std::exchange(transfer.has_started_, true) ? transfer.SetSuspended(false) : transfer.Start();
   }

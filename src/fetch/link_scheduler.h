@@ -45,6 +45,7 @@ class LinkTransfer {
   bool was_promoted_in_flight_ = false;
   bool is_using_link_ = false;  // As opposed to waiting for its server.
   MonotonicTime progress_time_;
+  MonotonicTime use_time_;  // Since when it has been using the link.
   FairQueue<LinkTransfer*>::Position queue_position_;
 };
 

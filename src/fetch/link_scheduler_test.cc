@@ -23,13 +23,26 @@ class LinkEstimatorTest : public testing::Test {
   void AddSamples(int count, double bytes_per_second, bool has_loss = false, bool is_busy = true) {
     for (int index = 0; index < count; ++index) {
       now_ += 250ms;
-      estimator_.RecordPeriod(
-          {250ms, is_busy ? 250ms : 20ms, static_cast<uint64_t>(bytes_per_second / 4), has_loss},
-          now_);
+      const double byte_count = bytes_per_second / 4;
+      estimator_.RecordPeriod({250ms, is_busy ? 250ms : 20ms, static_cast<uint64_t>(byte_count),
+                               has_loss, byte_count * ToSeconds(byte_delay_)},
+                              now_);
     }
   }
 
+  // Makes the link slow, and returns after how many latency-bound samples that has expired.
+  int MeasureSlowLifetime() {
+    byte_delay_ = 1s;
+    AddSamples(20, 1e6, true);
+    EXPECT_TRUE(estimator_.IsSlow());
+    byte_delay_ = 110ms;
+    int sample_count = 0;
+    for (; estimator_.IsSlow() && sample_count < 1000; ++sample_count) AddSamples(1, 1e5);
+    return sample_count;
+  }
+
   MonotonicTime now_ = GetMonotonicTime();
+  Duration byte_delay_ = 1s;
   LinkEstimator estimator_{16 * kMiB};
 };
 
@@ -40,6 +53,33 @@ TEST_F(LinkEstimatorTest, NeitherFewRequestsNorSlowStartLowerTheRate) {
   }
   AddSamples(20, 1e5, false, false);
   EXPECT_EQ(estimator_.bytes_per_second(), initial_rate);
+}
+
+TEST_F(LinkEstimatorTest, SteadyRequestsThatTakeOneRoundTripDoNotLowerTheRate) {
+  const double initial_rate = estimator_.bytes_per_second();
+  byte_delay_ = 120ms;
+  for (const bool has_loss : {false, true}) AddSamples(20, 2e6, has_loss);
+  EXPECT_EQ(estimator_.bytes_per_second(), initial_rate);
+}
+
+TEST_F(LinkEstimatorTest, LossesInSeparateSlowStartsDoNotLowerTheRate) {
+  const double initial_rate = estimator_.bytes_per_second();
+  for (int use_count = 0; use_count < 3; ++use_count) {
+    AddSamples(1, 2e5);
+    AddSamples(1, 1.2e6, true);
+    now_ += 45s;
+  }
+  EXPECT_EQ(estimator_.bytes_per_second(), initial_rate);
+}
+
+TEST_F(LinkEstimatorTest, SlowRateExpiresWithoutSaturationAndLaterEachTime) {
+  const int first_lifetime = MeasureSlowLifetime();
+  EXPECT_LE(first_lifetime, 16);
+  EXPECT_EQ(estimator_.GetRateLimit(now_), std::nullopt);
+  EXPECT_GT(MeasureSlowLifetime(), first_lifetime);
+  for (int count = 0; count < 10; ++count) EXPECT_LT(MeasureSlowLifetime(), 300);
+  AddSamples(5, 1e8);
+  EXPECT_EQ(MeasureSlowLifetime(), first_lifetime);
 }
 
 TEST_F(LinkEstimatorTest, FollowsABusyLinkDownAndUp) {
