@@ -26,6 +26,8 @@ from test_mount_recovery import apply_load, mount  # noqa: F401 (a fixture)
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 SYS_PIDFD_GETFD = 438
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_ALL = 0x40000000  # __WALL
 PAGE_FRAME_MASK = (1 << 55) - 1  # Of an entry of /proc/PID/pagemap.
 
 
@@ -98,16 +100,44 @@ def test_page_map_of_the_preload_process_has_no_physical_addresses(cluster):
     assert not any(entry & PAGE_FRAME_MASK for entry in entries)
 
 
+@contextlib.contextmanager
+def stop_as_debugger(pid):
+    """Stops all threads of a process in a way that SIGCONT does not end."""
+    ptrace, thread_ids = ctypes.CDLL(None).ptrace, set()
+    try:
+        while new_ids := set(map(int, os.listdir(f"/proc/{pid}/task"))) - thread_ids:
+            for thread_id in new_ids:
+                assert ptrace(PTRACE_SEIZE, thread_id, None, None) == 0
+                thread_ids.add(thread_id)
+                assert ptrace(PTRACE_INTERRUPT, thread_id, None, None) == 0
+                os.waitpid(thread_id, WAIT_FOR_ALL)
+        yield
+    finally:
+        for thread_id in thread_ids:
+            ptrace(PTRACE_DETACH, thread_id, None, None)
+
+
+def test_reload_and_switch_work_after_the_broker_was_stopped(cluster):
+    cluster.start_origin()
+    stopped_mount = cluster.start_mount()
+    for command in ("switch", "reload"):
+        broker_pid = find_broker(stopped_mount.process.pid)
+        os.kill(broker_pid, signal.SIGSTOP)
+        revision = cluster.publish({"file": command}, "tree")["revision"]
+        run_zenith(command, stopped_mount.path, timeout=30)
+        stopped_mount.wait_for_revision(revision)
+        wait_until(lambda: not stopped_mount.get_status()["problem"])
+
+
 def test_probe_fails_while_a_new_revision_cannot_be_recorded(cluster):
     cluster.start_origin()
     stalled_mount = cluster.start_mount("--timeout", "2s")
-    broker_pid = find_broker(stalled_mount.process.pid)
-    os.kill(broker_pid, signal.SIGSTOP)  # To the mount daemon, this is a hung cache disk.
-    revision = cluster.publish({"file": "content"}, "tree")["revision"]
-    wait_until(lambda: stalled_mount.get_status()["adopted_revision"] == revision)
-    assert f"cannot record revision {revision}" in stalled_mount.get_status()["problem"]
-    run_zenith("probe", stalled_mount.path, expected_exit_code=1)
-    os.kill(broker_pid, signal.SIGCONT)
+    # To the mount daemon, this is a hung cache disk.
+    with stop_as_debugger(find_broker(stalled_mount.process.pid)):
+        revision = cluster.publish({"file": "content"}, "tree")["revision"]
+        wait_until(lambda: stalled_mount.get_status()["adopted_revision"] == revision)
+        assert f"cannot record revision {revision}" in stalled_mount.get_status()["problem"]
+        run_zenith("probe", stalled_mount.path, expected_exit_code=1)
     stalled_mount.wait_for_revision(revision)
     wait_until(lambda: not stalled_mount.get_status()["problem"])
     run_zenith("probe", stalled_mount.path)

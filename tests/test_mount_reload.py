@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, ZENITH_BINARY, find_free_port, run_zenith, wait_until
+from harness.exports import run_export
 
 
 @pytest.fixture
@@ -147,6 +148,31 @@ def test_listing_and_inode_numbers_outlast_a_downgrade(tmp_path, old_binary):
         inode_numbers = {(mount.path / "directory" / name).stat().st_ino for name in names}
         assert len(inode_numbers) == len(names)
         assert (mount.path / "directory" / names[0]).stat().st_ino == inode_number
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a bind mount and a job")
+@pytest.mark.parametrize("old_binary", ["0.2.0", "0.3.0"], indirect=True)
+@pytest.mark.parametrize("obstacle", ["format version 2", "a store", "a writable cache"])
+def test_downgrade_that_would_end_the_mount_is_refused(cluster, old_binary, tmp_path, obstacle):
+    cluster.start_origin()
+    cluster.publish({"file": "first"}, "app")
+    run_export(cluster, "store", tmp_path / "store", "app")
+    sources = [f"file://{tmp_path}/store"] if obstacle == "a store" else None
+    mount = cluster.start_mount(sources=sources)
+    mount.stop()
+    mount.binary = shutil.copy(ZENITH_BINARY, tmp_path / "zenith")
+    directory = mount.start().cache_directory / "data-0"
+    os.replace(shutil.copy(old_binary, tmp_path / "staged"), mount.binary)
+    with contextlib.ExitStack() as stack:
+        if obstacle == "format version 2":
+            cluster.run_publisher_command("upgrade-format", "--yes")
+            mount.wait_for_revision(cluster.origin.get_revision())
+        if obstacle == "a writable cache":
+            subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", directory])
+        assert "stays" in run_zenith("reload", mount.path, expected_exit_code=1).stderr
+        wait_until(lambda: obstacle in mount.read_log().partition("0.3.0 or older")[2])
+        assert read_in_job(mount) == "first"
 
 
 def test_takeover_needs_neither_the_configuration_nor_the_trust_file(

@@ -16,17 +16,15 @@ precede a switch.
 
 ## Fix
 
-None. The bug is open.
+For each second that it waits for a reply, the daemon sends the broker `SIGCONT`. It needs no privilege for that, because both are in one
+session. A debugger's stop outlasts that signal, and is like a hung cache disk.
 
-## Failed attempts
+## Other options
 
-None was built. After a timeout, the daemon would have to guess the system call, so a slow broker could cause a wrong result instead of a
-delay.
-
-## Cost
-
-None.
+After a timeout, the daemon would have to guess the system call, so a slow broker could cause a wrong result instead of a delay. If the daemon
+exited, its stopped broker would keep `/dev/fuse` open, and would later run the requests that it has queued.
 
 ## Tests
 
-`test_reload_returns_while_the_broker_is_stopped` is expected to fail.
+`test_reload_and_switch_work_after_the_broker_was_stopped` in tests/test_mount_privileges.py. The test that used `SIGSTOP` to imitate a hung
+disk now stops the broker with `ptrace`.

@@ -14,16 +14,8 @@ The installed program runs the trial. That of 0.3.0 does not open the cache for 
 
 ## Fix
 
-None. The bug is open. The running supervisor would have to check the cache on behalf of an older program.
-
-## Failed attempts
-
-None was built.
-
-## Cost
-
-None.
+The running supervisor [checks the cache on behalf of such a program](downgrade-ends-mount-of-format-2.md), and refuses the reload.
 
 ## Tests
 
-`test_downgrade_with_a_read_only_cache_keeps_the_mount` is expected to fail.
+`test_downgrade_that_would_end_the_mount_is_refused` in tests/test_mount_reload.py.

@@ -1,21 +1,18 @@
 """The open bugs of mounts. Each docstring starts with the bug's id in journal/bugs/."""
 
-import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
-from harness import ZENITH_BINARY, run_zenith, wait_until, write_tree
+from harness import run_zenith, write_tree
 from harness.fault_relay import FaultRelay
 from test_mount_cache_faults import make_records_read_only
 from test_mount_offline import PACKAGES, publish_and_wait_for_adoption
 from test_mount_preload import imitate_blocked_store
-from test_mount_privileges import find_broker
 from test_mount_reload import offline_mount_with_root_in_memory, read_in_job  # noqa: F401
 from test_mount_users import check_inode_limit_through_fusermount, run_script  # noqa: F401
 from test_mount_waiting import KERNEL_VERSION
@@ -101,36 +98,3 @@ def test_crash_in_an_outage_is_invisible_without_the_root_catalog_on_disk(
     """N4662"""
     os.kill(offline_mount_with_root_in_memory.get_status()["worker_pid"], signal.SIGKILL)
     assert read_in_job(offline_mount_with_root_in_memory) == "second"
-
-
-def test_reload_returns_while_the_broker_is_stopped(cluster):
-    """N4452"""
-    cluster.start_origin()
-    mount = cluster.start_mount()
-    broker_pid = find_broker(mount.process.pid)
-    os.kill(broker_pid, signal.SIGSTOP)
-    wait_until(lambda: ") T " in Path(f"/proc/{broker_pid}/stat").read_text(), "the broker to stop")
-    with subprocess.Popen([ZENITH_BINARY, "reload", mount.path]) as command:
-        try:
-            command.wait(20)
-        finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(broker_pid, signal.SIGCONT)
-
-
-@pytest.mark.parametrize("old_binary", ["0.3.0"], indirect=True)
-def test_downgrade_with_a_read_only_cache_keeps_the_mount(cluster, old_binary, tmp_path):
-    """N4453"""
-    cluster.start_origin()
-    mount = cluster.start_mount()
-    mount.stop()
-    mount.binary = shutil.copy(ZENITH_BINARY, tmp_path / "zenith")
-    directory = mount.start().cache_directory / "data-0"
-    os.replace(shutil.copy(old_binary, tmp_path / "old"), mount.binary)
-    with contextlib.ExitStack() as stack:
-        subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
-        stack.callback(subprocess.run, ["umount", "--lazy", directory])
-        command = stack.enter_context(subprocess.Popen([ZENITH_BINARY, "reload", mount.path]))
-        stack.callback(mount.kill)
-        command.wait(20)
-        assert mount.get_status()

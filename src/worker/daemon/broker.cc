@@ -176,12 +176,17 @@ Status StartBroker(const DaemonProcess& process, const BrokerOptions& options) {
   const pid_t pid = fork_process();
   if (pid == 0) {
     daemon_end.Reset();
-    if (fork_process() == 0) broker.Run(broker_end.get());
-    _exit(EXIT_SUCCESS);
+    const pid_t broker_pid = fork_process();
+    if (broker_pid == 0) broker.Run(broker_end.get());
+    _exit(write(broker_end.get(), &broker_pid, sizeof(broker_pid)) > 0 ? EXIT_SUCCESS
+                                                                       : EXIT_FAILURE);
   }
   if (!WaitForSuccessfulExit(pid)) return MakeThreadShortageError();
+  pid_t broker_pid = 0;
+  if (recv(daemon_end.get(), &broker_pid, sizeof(broker_pid), MSG_DONTWAIT) != sizeof(broker_pid))
+    return AbortedError("the mount's broker process did not start");
   close(process.argument_descriptor());  // Whoever can write to it runs commands as the supervisor.
-  ConnectToBroker(std::move(daemon_end),
+  ConnectToBroker(std::move(daemon_end), broker_pid,
                   std::bind_front(HandleBrokerExit, process.supervisor_pid()));
   return OkStatus();
 }

@@ -1,7 +1,6 @@
 #include "worker/daemon/supervisor.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -17,6 +16,7 @@
 #include "base/process.h"
 #include "base/text.h"
 #include "base/thread_shortage.h"
+#include "worker/daemon/older_program_check.h"
 #include "worker/daemon/process_handle.h"
 #include "worker/daemon/tuning.h"
 #include "worker/fuse/mount_point.h"
@@ -25,25 +25,12 @@ namespace zenith {
 namespace {
 
 constexpr Duration kKillWarningInterval = std::chrono::seconds(60);
-constexpr size_t kMaxHelpBytes = 65536;
 constexpr timespec kDaemonExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
 
 bool IsTerminationPending() {
   sigset_t signals;
   sigpending(&signals);
   return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
-}
-
-// Version 0.1.0 accepts the shared state, but misreads the offsets of listings in progress. Version
-// 0.2.0 reports the same number, and differs in having the command `pins`.
-bool IsFirstRelease(const std::string& program) {
-  const FileDescriptor output(memfd_create("zenith-help", MFD_CLOEXEC));
-  const auto pid = SpawnProcess({program, "--help"}, {.output_descriptor = output.get()});
-  if (!pid.ok() || !WaitForSuccessfulExit(*pid)) return false;
-  std::string text(kMaxHelpBytes, '\0');
-  return pread(output.get(), text.data(), text.size(), 0) > 0 &&
-         text.find("\n  mount ") != std::string::npos &&
-         text.find("\n  pins ") == std::string::npos;
 }
 
 }  // namespace
@@ -195,12 +182,7 @@ Status Supervisor::Reload() {
   if (!WaitForSuccessfulExit(trial_pid)) {
     return FailedPreconditionError("{} cannot take over the mount", Quote(handover_.program_path));
   }
-  if (IsFirstRelease(handover_.program_path)) {
-    return FailedPreconditionError(
-        "{} is version 0.1.0, which would truncate the listings in progress; unmount and mount "
-        "again",
-        Quote(handover_.program_path));
-  }
+  ZENITH_RETURN_IF_ERROR(CheckOlderProgram(handover_, state_));
   Handover handover = handover_;
   ZENITH_ASSIGN_OR_RETURN(handover.previous_arguments, ReadOwnArguments());
   return ExecuteWithHandover(handover.program_path, handover, arguments);

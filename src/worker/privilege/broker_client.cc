@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <csignal>
 #include <mutex>
 
 #include "base/confined_file_system.h"
@@ -10,8 +11,11 @@
 namespace zenith {
 namespace {
 
+constexpr int kContinueIntervalMs = 1000;
+
 struct Connection {
   FileDescriptor socket;
+  pid_t broker_pid = 0;
   std::function<void()> on_broker_exit;
   std::once_flag exit_flag;
 };
@@ -23,6 +27,15 @@ Connection& GetConnection() {
 
 void HandleBrokerExit() {
   std::call_once(GetConnection().exit_flag, GetConnection().on_broker_exit);
+}
+
+// A process may send SIGCONT to any other of its session. The signal does nothing to a broker that
+// only waits for a disk.
+StatusOr<BrokerReply> WaitForReply(const FileDescriptor& reply_socket) {
+  pollfd event = {reply_socket.get(), POLLIN, 0};
+  while (TEMP_FAILURE_RETRY(poll(&event, 1, kContinueIntervalMs)) == 0)
+    kill(GetConnection().broker_pid, SIGCONT);
+  return ReceiveBrokerReply(reply_socket.get());
 }
 
 template <typename Structure>
@@ -77,7 +90,9 @@ class BrokeredFileSystem final : public FileSystem {
 
 }  // namespace
 
-void ConnectToBroker(FileDescriptor socket, std::function<void()> on_broker_exit) {
+void ConnectToBroker(FileDescriptor socket, pid_t broker_pid,
+                     std::function<void()> on_broker_exit) {
+  GetConnection().broker_pid = broker_pid;
   GetConnection().socket = std::move(socket);
   GetConnection().on_broker_exit = std::move(on_broker_exit);
 }
@@ -92,7 +107,7 @@ void CheckBrokerConnection() {
 StatusOr<BrokerReply> CallBroker(BrokerRequest request) {
   const auto reply_socket = SendBrokerRequest(GetConnection().socket.get(), std::move(request));
   StatusOr<BrokerReply> reply =
-      reply_socket.ok() ? ReceiveBrokerReply(reply_socket->get()) : reply_socket.status();
+      reply_socket.ok() ? WaitForReply(*reply_socket) : reply_socket.status();
   if (absl::IsAborted(reply.status())) HandleBrokerExit();
   return reply;
 }

@@ -12,12 +12,12 @@ namespace zenith {
 
 // Call once, before any thread starts. If the broker exits, `on_broker_exit` runs once, and no call
 // fails for that reason until it has returned.
-void ConnectToBroker(FileDescriptor socket, std::function<void()> on_broker_exit);
+void ConnectToBroker(FileDescriptor socket, pid_t broker_pid, std::function<void()> on_broker_exit);
 bool HasBroker();
 // Runs `on_broker_exit` if the broker has exited.
 void CheckBrokerConnection();
 
-// Blocks until the broker replies.
+// Blocks until the broker replies. A broker that a signal has stopped is continued.
 StatusOr<BrokerReply> CallBroker(BrokerRequest request);
 
 // Returns a confined file system (see confined_file_system.h) for the cache in `directory`. If the
