@@ -78,6 +78,14 @@ def test_path_may_have_a_mount_of_the_host_and_hold_the_working_directory(node):
     assert node.run(f"cd /mnt/sw/app; {job} cat file /mnt/sw/app/file; cat file") == "one one two"
 
 
+@pytest.mark.parametrize("path", ["/mnt/sw", "/mnt/sw/", "/mnt/absent"])
+@pytest.mark.parametrize("options", ["", ",allow_other"], ids=["private", "shared"])
+def test_job_starts_on_and_beside_a_dead_fuse_mount_of_root(node, options, path):
+    options = "fd=7,rootmode=40000,user_id=0,group_id=0" + options
+    node.run(f"mount -i -t fuse -o {options} dead /mnt/sw 7<>/dev/fuse")
+    assert node.run(f"{make_exec(node, path=path)} cat {path}/app/file") == "one"
+
+
 @pytest.mark.parametrize("caller", ["", USER, f"zenith run /mnt/sw -- {USER}"],
                          ids=["root", "user", "pinned"])
 def test_job_has_its_revision_in_the_bind_mounts_of_the_covered_mount(node, caller):

@@ -61,8 +61,11 @@ bool AttachMount(const FileDescriptor& clone, const FileDescriptor& target) {
 bool IsDirectory(const FileDescriptor& file) {
   // A lookup of "." would check the permissions, and so wait for a file system daemon.
   struct statx attributes = {};
-  return statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &attributes) != 0 ||
-         S_ISDIR(attributes.stx_mode);
+  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &attributes) != 0) return true;
+  if ((attributes.stx_mode & S_IFMT) != 0) return S_ISDIR(attributes.stx_mode);
+  // Another user's FUSE mount reports no type. O_DIRECTORY is no first choice, since it automounts.
+  const std::string path = GetDescriptorPath(file);
+  return FileDescriptor(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)).is_valid();
 }
 
 bool WriteProcessFile(const std::string& path, const std::string& content) {

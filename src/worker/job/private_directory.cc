@@ -70,25 +70,35 @@ Status ReplaceAncestor(const fs::path& ancestor, const fs::path& path) {
   return OkStatus();
 }
 
+// Returns the canonical form of `path`. Sends no request to a file system that is mounted there,
+// which may be dead, hung or another user's.
+StatusOr<fs::path> FindOrCreateDirectory(const std::string& path) {
+  std::error_code error;
+  const FileDescriptor existing(open(path.c_str(), O_PATH | O_CLOEXEC));
+  const fs::path directory = existing.is_valid()
+                                 ? fs::read_symlink(GetDescriptorPath(existing), error)
+                                 : (fs::weakly_canonical(path, error) / "").parent_path();
+  if (error) return ErrnoError(error.value(), Quote(path));
+  if (existing.is_valid() && IsDirectory(existing)) return directory;
+  fs::path ancestor = directory;
+  while (!fs::exists(fs::symlink_status(ancestor, error))) ancestor = ancestor.parent_path();
+  if (!fs::is_directory(ancestor, error))
+    return InvalidArgumentError("{} is not a directory", Quote(ancestor.native()));
+  if (ancestor == directory) return directory;
+  const bool is_writable = ancestor != "/" && access(ancestor.c_str(), W_OK) == 0;
+  // An automounter's directory refuses mkdir although it is writable.
+  if (!is_writable || !GetRealFileSystem().CreateDirectories(directory).ok())
+    ZENITH_RETURN_IF_ERROR(ReplaceAncestor(ancestor, directory));
+  return directory;
+}
+
 }  // namespace
 
 StatusOr<std::string> MakePrivateDirectory(const std::string& path) {
   if (mount(nullptr, "/", nullptr, MS_SLAVE | MS_REC, nullptr) != 0)
     return ErrnoError(errno, "change the propagation of mounts");
-  std::error_code error;
-  const fs::path directory = (fs::weakly_canonical(path, error) / "").parent_path();
-  if (error) return ErrnoError(error.value(), Quote(path));
+  ZENITH_ASSIGN_OR_RETURN(const fs::path directory, FindOrCreateDirectory(path));
   if (directory == "/") return InvalidArgumentError("{} is the root directory", Quote(path));
-  fs::path ancestor = directory;
-  while (!fs::exists(fs::symlink_status(ancestor, error))) ancestor = ancestor.parent_path();
-  if (!fs::is_directory(ancestor, error))
-    return InvalidArgumentError("{} is not a directory", Quote(ancestor.native()));
-  if (ancestor != directory) {
-    const bool is_writable = ancestor != "/" && access(ancestor.c_str(), W_OK) == 0;
-    // An automounter's directory refuses mkdir although it is writable.
-    if (!is_writable || !GetRealFileSystem().CreateDirectories(directory).ok())
-      ZENITH_RETURN_IF_ERROR(ReplaceAncestor(ancestor, directory));
-  }
   // The host may have a Zenith mount here.
   ZENITH_RETURN_IF_ERROR(MountTmpfs(OpenPath(AT_FDCWD, directory), directory).status());
   return directory.native();
