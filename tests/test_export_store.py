@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, run_zenith, wait_until
+from harness import Cluster, run_zenith, wait_until, write_tree
 from harness.exports import (
     MIB,
     count_stored_bytes,
@@ -158,6 +158,58 @@ def test_prune_deletes_all_else_and_a_mount_follows_the_moved_objects(cluster, s
         assert run_export(cluster, "store", store, "app", "--prune")["fetched_bytes"] < MIB / 20
         assert MIB < count_stored_bytes(store) < 1.1 * MIB
         assert job.run("wc -c </mnt/app/data; cat /mnt/app/file") == f"{MIB} one"
+
+
+@pytest.mark.parametrize("has_attributes", [False, True])
+def test_mount_keeps_reading_its_revision_after_purges_and_prunes(
+        cluster, store, tmp_path, has_attributes):
+    secrets = [generate_content(f"secret {index}", 100) for index in range(2)]
+    tokens = [generate_content(f"token {index}", 100) for index in range(2)]
+    files = {f"file{index}": generate_content(index, 100) for index in range(3000)}
+    source = write_tree(tmp_path / "source", {
+        f"{directory}/{name}": content for directory in ("first", "second")
+        for name, content in (files | {"secret0": secrets[0], "secret1": secrets[1]}).items()})
+    for index in range(2 * has_attributes):
+        os.setxattr(source / f"first/secret{index}", "user.token", tokens[index])
+    cluster.publish(source, "mixed", "--tag=production")
+    run_export(cluster, "store", store, "mixed/first", "--tag=production")
+    mount = cluster.start_mount("--no-prefetch", sources=[make_url(store)])
+
+    def check_file(path):
+        command = ["cmp", mount.path / "mixed" / path, source / path]
+        run_zenith("run", mount.path, "--", *command)
+
+    for index in range(2):
+        cluster.run_publisher_command("purge", f"mixed/first/secret{index}")
+        run_export(cluster, "store", store, "mixed/first", "--tag=production", "--prune")
+        stored = b"".join(path.read_bytes() for path in store.glob("segments/*"))
+        assert secrets[index] not in stored and tokens[index] not in stored
+        check_file(f"first/file{999 - index}")
+        run_zenith("reload", mount.path)
+        check_file(f"first/file{index}")
+    run_export(cluster, "store", store, "mixed/second", "--tag=production")
+    check_file("second/file1999")
+    run_zenith("probe", mount.path)
+
+
+@pytest.mark.parametrize("path", ["app/file", "nested/file1500"])
+def test_mount_reads_a_revision_that_was_exported_since_its_last_poll(cluster, store, path):
+    cluster.publish({f"file{index}": "two" for index in range(3000)}, "nested")
+    revision = publish_app(cluster, "two")
+    run_export(cluster, "store", store, "app", "--tag=stable")
+    mount = cluster.start_mount(sources=[make_url(store)])
+    run_export(cluster, "store", store, "app", "nested")
+    assert (mount.path / f".zenith/revisions/{revision}/{path}").read_text() == "two"
+
+
+def test_revision_of_new_mounts_has_a_path_that_is_added_after_an_expiry(cluster, store):
+    for version, options in enumerate([["--tag=production"], ["--tag=candidate"], []]):
+        cluster.publish({"file": f"tools {version}"}, "tools", *options)
+        run_export(cluster, "store", store, "app")
+    publish_app(cluster, "two")
+    cluster.run_publisher_command("gc", "--keep", "0s")
+    run_export(cluster, "store", store, "tools", "--tag=production")
+    assert read_in_job(cluster, store, "tools/file") == "tools 2"
 
 
 def test_live_tree_switches_when_a_directory_in_use_leaves_the_export(cluster, store):

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Server, run_zenith, wait_until
+from harness.exports import run_export, run_failing_export
 from harness.fault_relay import FaultRelay
 from harness.keys import change_keys, generate_key
 from harness.replication import (
@@ -109,6 +110,15 @@ def test_empty_origin_does_not_adopt_the_lost_rotation_after_a_failed_copy(clust
         (replica.directory / pack_name).write_bytes(content)
     wait_until_ready(cluster.origin)
     repeat_rotation(cluster)
+
+
+def test_store_with_the_lost_rotation_is_extended_once_that_is_repeated(cluster):
+    isolated, _, _ = lose_rotation(cluster)
+    arguments = ["store", cluster.directory / "store", "/"]
+    assert run_export(cluster, *arguments, url=isolated.url)["revision"] == 2
+    assert "lost that key change, repeat it" in run_failing_export(cluster, *arguments)
+    repeat_rotation(cluster)
+    assert run_export(cluster, *arguments)["revision"] == cluster.origin.get_revision()
 
 
 def test_rotation_is_repeated_although_most_replicas_hold_the_lost_one(cluster):

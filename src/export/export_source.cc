@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/thread_pool.h"
+#include "catalog/purge_list.h"
 #include "fetch/latest_manifest.h"
 #include "publish/repository_browser.h"
 #include "replica/synchronizer.h"
@@ -28,7 +29,33 @@ StatusOr<VerifiedManifest> ExportSource::FetchManifest() const {
 }
 
 TreeReader ExportSource::MakeReader() {
-  return TreeReader(std::bind_front(&ExportSource::LoadObject, this));
+  const auto load_replacement = [this](const ObjectRef& catalog,
+                                       const Status& error) -> StatusOr<ListingPtr> {
+    ZENITH_ASSIGN_OR_RETURN(const ObjectRef replacement, FindReplacement(catalog));
+    return replacement == catalog ? error : reader_.LoadCatalog(replacement);
+  };
+  return TreeReader(std::bind_front(&ExportSource::LoadObject, this),
+                    std::make_shared<CatalogCache>(TreeReader::kDefaultCacheBytes),
+                    /*relocator=*/nullptr, /*walk_budget=*/nullptr, load_replacement);
+}
+
+StatusOr<ObjectRef> ExportSource::FindReplacement(const ObjectRef& object) const {
+  if (!withdrawn_hashes_.contains(object.hash)) return object;
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader_, manifest_.manifest.revision_index));
+  return index.GetReplacedObject(object.hash);
+}
+
+Status ExportSource::LoadPurgeList() {
+  const Manifest& manifest = manifest_.manifest;
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<Hash> hashes, ListPurgedPacks(reader_, manifest));
+  if (hashes.empty()) return OkStatus();
+  std::vector<TreePath> paths;
+  for (const Hash& hash : hashes) paths.push_back({hash.ToHex()});
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, reader_.LoadRoot(manifest.purge_list));
+  ZENITH_RETURN_IF_ERROR(LoadMetadata(root, paths).status());
+  withdrawn_hashes_.insert(hashes.begin(), hashes.end());
+  return OkStatus();
 }
 
 void ExportSource::SetStore(StoreWriter* store) {
@@ -37,6 +64,9 @@ void ExportSource::SetStore(StoreWriter* store) {
 }
 
 StatusOr<std::string> ExportSource::LoadObject(const ObjectRef& object) {
+  // A prune must delete the store's copy.
+  if (withdrawn_hashes_.contains(object.hash))
+    return UnavailableError("a purge has withdrawn object {}", object.hash);
   if (store_ != nullptr) {
     if (std::optional<std::string> bytes = store_->Find(object)) return *std::move(bytes);
   }
@@ -104,7 +134,8 @@ StatusOr<std::vector<ObjectRef>> ExportSource::LoadMetadata(std::span<const Refe
           packs.push_back(reference.object);
           return std::vector<Reference>();
         }
-        ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadObject(reference.object));
+        ZENITH_ASSIGN_OR_RETURN(const ObjectRef object, FindReplacement(reference.object));
+        ZENITH_ASSIGN_OR_RETURN(const std::string bytes, LoadObject(object));
         options_.on_progress("catalogs", loaded_bytes += bytes.size(), 0);
         std::vector<Extent> extents;
         auto children = ListReferences(reference.kind, bytes, &extents);

@@ -27,6 +27,9 @@ class ExportSource {
   // From now on, every object that is loaded is kept in `store`, and is fetched only if that lacks
   // it. `store` must outlive the loads.
   void SetStore(StoreWriter* store);
+  // From now on, a catalog that a purge has withdrawn is replaced by its redacted copy. Loads the
+  // parts of the purge list with which a mount reads the trees that purges have replaced.
+  Status LoadPurgeList();
   // Never returns kNotFound, which therefore always means an absent path or revision. Returns
   // kAborted if the object is absent and there is a newer manifest. Thread-safe.
   StatusOr<std::string> LoadObject(const ObjectRef& object);
@@ -58,6 +61,8 @@ class ExportSource {
   void AddExtents(std::span<const Extent> extents);
   explicit ExportSource(const ExportOptions& options);
   TreeReader MakeReader();
+  // Returns the redacted copy of `object` if it is withdrawn, else `object`. Thread-safe.
+  StatusOr<ObjectRef> FindReplacement(const ObjectRef& object) const;
   StatusOr<VerifiedManifest> FetchManifest() const;
 
   const ExportOptions& options_;
@@ -65,6 +70,7 @@ class ExportSource {
   std::unique_ptr<Fetcher> fetcher_;
   VerifiedManifest manifest_;
   StoreWriter* store_ = nullptr;
+  std::set<Hash> withdrawn_hashes_;
   TreeReader reader_ = MakeReader();
   ObjectWalker walker_;
   Mutex mutex_;

@@ -5,6 +5,7 @@
 #include "base/thread_pool.h"
 #include "export/export_source.h"
 #include "format/trace.h"
+#include "store/export_reader.h"
 #include "trace/service/index_page.h"
 
 namespace zenith {
@@ -13,8 +14,10 @@ namespace {
 constexpr int kMaxBundleRequestCount = 16;
 
 // A mount of the store must be able to adopt the new manifest after the old one.
-Status CheckSuccession(const ExportSource& source, const ExportIndex& previous,
-                       const std::string& store) {
+Status CheckSuccession(const ExportSource& source, StoreWriter& writer,
+                       const ExportOptions& options) {
+  const ExportIndex& previous = writer.previous_index();
+  const std::string& store = options.output_path;
   if (previous.revisions.empty()) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(const Manifest old_manifest, DecodeManifest(previous.manifest));
   const Manifest& manifest = source.manifest().manifest;
@@ -31,8 +34,28 @@ Status CheckSuccession(const ExportSource& source, const ExportIndex& previous,
     ZENITH_ASSIGN_OR_RETURN(lists, ListReferences(ObjectKind::kKeyList, bytes));
   }
   if (!lists.empty()) return OkStatus();
-  return FailedPreconditionError("{} is a store of another repository, {}", Quote(store),
-                                 Quote(old_manifest.repository_name));
+  // The origin may have lost an unconfirmed key change that the store has.
+  const auto load_stored_list = [&](const ObjectRef& list) -> StatusOr<std::string> {
+    ZENITH_ASSIGN_OR_RETURN(std::string bytes, writer.ReadRange(list, 0, list.size));
+    ZENITH_RETURN_IF_ERROR(VerifyObject(list, bytes));
+    return bytes;
+  };
+  const StatusOr<VerifiedManifest> stored =
+      VerifyManifest(previous.manifest, options.trusted_root, nullptr, load_stored_list);
+  if (!stored.ok() || manifest.repository_name != old_manifest.repository_name) {
+    return FailedPreconditionError("{} is a store of another repository, {}", Quote(store),
+                                   Quote(old_manifest.repository_name));
+  }
+  const StatusOr<VerifiedManifest> next =
+      VerifyNextManifest(source.manifest().bytes, options.trusted_root, &*stored,
+                         [&](const ObjectRef& list) { return source.fetcher().GetObject(list); });
+  if (next.ok() && CompareManifests(*next, *stored) == ManifestOrder::kNewer) return OkStatus();
+  return FailedPreconditionError(
+      "the mounts of {} cannot adopt revision {} after revision {}, whose key list it lacks: {}; "
+      "if "
+      "the origin has lost that key change, repeat it",
+      Quote(store), manifest.revision, old_manifest.revision,
+      next.ok() ? "it is not newer" : GetMessage(next.status()));
 }
 
 // Loads what a mount needs to adopt the manifest, and to resolve any revision or tag.
@@ -64,6 +87,53 @@ Status LoadAncestorListings(const TreeReader& reader, const EntryPtr& root,
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory, reader.LookUpPath(root, path));
     ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*directory, 0, [](const Entry&) { return true; }));
   }
+  return OkStatus();
+}
+
+// Loads the catalogs of the exported paths of the tree `root_catalog`, and returns their packs.
+// Appends the paths without symlinks to `resolved_paths`.
+StatusOr<std::vector<ObjectRef>> LoadTree(ExportSource& source, const ObjectRef& root_catalog,
+                                          const ExportIndex& index,
+                                          std::vector<TreePath>& resolved_paths) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, source.reader().LoadRoot(root_catalog));
+  ZENITH_ASSIGN_OR_RETURN(const auto paths, source.ResolvePaths(root, {}, index.paths));
+  ZENITH_RETURN_IF_ERROR(LoadAncestorListings(source.reader(), root, paths));
+  std::ranges::copy(paths, std::back_inserter(resolved_paths));
+  return source.LoadMetadata(root, paths);
+}
+
+// Loads the catalogs that the revisions of `index` had before purges, and the purge list. With
+// that, a mount which shows such a tree finds its content in the packs of the current one.
+Status LoadEarlierTrees(ExportSource& source, StoreWriter& store, const ExportIndex& index,
+                        ExportResult& result) {
+  ZENITH_ASSIGN_OR_RETURN(EarlierRoots roots, store.LoadEarlierRoots());
+  for (const auto& [number, root] : store.previous_index().revisions) {
+    const auto found = index.revisions.find(number);
+    if (found != index.revisions.end() && found->second != root) roots.emplace(number, root);
+  }
+  ZENITH_RETURN_IF_ERROR(store.SaveEarlierRoots(roots));
+  if (roots.empty()) return OkStatus();
+  ZENITH_ASSIGN_OR_RETURN(
+      const RevisionIndex revision_index,
+      RevisionIndex::Open(source.reader(), source.manifest().manifest.revision_index));
+  const auto load_trees = [&]() -> Status {
+    ZENITH_RETURN_IF_ERROR(source.LoadPurgeList());
+    for (const auto& [number, hash] : roots) {
+      if (!index.revisions.contains(number)) continue;
+      const StatusOr<ObjectRef> root = revision_index.GetReplacedObject(hash);
+      if (absl::IsFailedPrecondition(root.status())) continue;  // The origin has lost that purge.
+      ZENITH_RETURN_IF_ERROR(root.status());
+      std::vector<TreePath> paths;
+      ZENITH_RETURN_IF_ERROR(LoadTree(source, *root, index, paths).status());
+    }
+    return OkStatus();
+  };
+  Status status = load_trees();
+  // A source store that was created after the purge never had those trees.
+  if (!IsOutsideExportError(status)) return status;
+  result.warnings.push_back(
+      "the source lacks the catalogs from before a purge, so a mount that has shown its revision "
+      "since before that purge may give EIO until it is mounted again");
   return OkStatus();
 }
 
@@ -150,7 +220,7 @@ StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
   ZENITH_RETURN_IF_ERROR(source->ResolvePaths(requested_root, options.paths).status());
   ZENITH_ASSIGN_OR_RETURN(const auto store, StoreWriter::Open(options.output_path));
   const ExportIndex& previous = store->previous_index();
-  ZENITH_RETURN_IF_ERROR(CheckSuccession(*source, previous, options.output_path));
+  ZENITH_RETURN_IF_ERROR(CheckSuccession(*source, *store, options));
 
   ExportResult result = {.revision = requested.revision};
   ExportIndex index = options.should_prune ? ExportIndex{previous.store_id} : previous;
@@ -174,15 +244,12 @@ StatusOr<ExportResult> ExportStore(const ExportOptions& options) {
   std::vector<TreePath> all_paths;
   std::vector<ObjectRef> all_packs;
   for (const RevisionRecord& record : records) {
-    ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, source->reader().LoadRoot(record.root));
-    ZENITH_ASSIGN_OR_RETURN(const auto paths, source->ResolvePaths(root, {}, index.paths));
-    ZENITH_RETURN_IF_ERROR(LoadAncestorListings(source->reader(), root, paths));
-    ZENITH_ASSIGN_OR_RETURN(const auto packs, source->LoadMetadata(root, paths));
-    std::ranges::copy(paths, std::back_inserter(all_paths));
+    ZENITH_ASSIGN_OR_RETURN(const auto packs, LoadTree(*source, record.root, index, all_paths));
     std::ranges::copy(packs, std::back_inserter(all_packs));
     index.revisions[record.revision] = record.root.hash;
   }
   ZENITH_RETURN_IF_ERROR(source->LoadPacks(all_packs));
+  ZENITH_RETURN_IF_ERROR(LoadEarlierTrees(*source, *store, index, result));
   std::ranges::copy(source->ListRanges(), std::back_inserter(index.ranges));
   MergeRanges(index.ranges);
   if (const StatusOr<std::string> traces = LoadTraces(*source, all_paths); traces.ok()) {

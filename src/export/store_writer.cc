@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxSegmentBytes = kGiB;
 // A hash, and a size as a varint that is padded with zero bytes.
 constexpr uint64_t kHeaderBytes = Hash::kSize + 4;
+constexpr std::string_view kEarlierRootsName = "/earlier-roots";
 
 FileSystem& GetFiles() { return GetRealFileSystem(); }
 
@@ -77,6 +78,33 @@ Status StoreWriter::LoadLocations() {
       ZENITH_RETURN_IF_ERROR(RecoverSegment(number));
   }
   return OkStatus();
+}
+
+StatusOr<EarlierRoots> StoreWriter::LoadEarlierRoots() const {
+  const std::string path = store_ + std::string(kEarlierRootsName);
+  const StatusOr<std::string> text = ReadFile(GetFiles(), path, kMaxExportIndexBytes);
+  EarlierRoots roots;
+  if (absl::IsNotFound(text.status())) return roots;
+  ZENITH_RETURN_IF_ERROR(text.status());
+  for (const std::string_view line : SplitText(*text, '\n')) {
+    if (line.empty()) continue;
+    const std::vector<std::string_view> fields = SplitText(line, ' ');
+    const std::optional<uint64_t> number = ParseUint64(fields.front());
+    const StatusOr<Hash> root = Hash::FromHex(fields.back());
+    if (fields.size() != 2 || !number || !root.ok()) {
+      return DataLossError("{} is malformed; delete it, and mount the store again on all nodes",
+                           Quote(path));
+    }
+    if (previous_index_.revisions.contains(*number)) roots.emplace(*number, *root);
+  }
+  return roots;
+}
+
+Status StoreWriter::SaveEarlierRoots(const EarlierRoots& roots) const {
+  if (roots.empty()) return OkStatus();
+  std::string text;
+  for (const auto& [number, root] : roots) text += fmt::format("{} {}\n", number, root.ToHex());
+  return WriteFileDurably(GetFiles(), store_ + std::string(kEarlierRootsName), text);
 }
 
 // Find verifies the objects, so a torn record costs only its fetch.

@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/file_system.h"
@@ -12,6 +13,10 @@
 #include "format/export_index.h"
 
 namespace zenith {
+
+// The numbers of exported revisions, each with a root catalog that it had before a purge. A mount
+// keeps the root with which it has first shown a revision.
+using EarlierRoots = std::set<std::pair<uint64_t, Hash>>;
 
 // It appends only to new segments, so readers notice nothing before Commit. The objects of a writer
 // that did not commit are available to the next one. Find, ReadRange and Add are thread-safe.
@@ -22,6 +27,11 @@ class StoreWriter {
 
   // Has no revision if the store is new. Its `objects` are empty.
   const ExportIndex& previous_index() const { return previous_index_; }
+
+  // Returns those of all earlier SaveEarlierRoots that belong to a revision of previous_index.
+  StatusOr<EarlierRoots> LoadEarlierRoots() const;
+  // Call before Commit. Only exports read them, so they are not part of the index.
+  Status SaveEarlierRoots(const EarlierRoots& roots) const;
 
   // Returns the verified bytes, or nullopt if they are absent or corrupt.
   std::optional<std::string> Find(const ObjectRef& object);

@@ -35,10 +35,14 @@ class ExportFetcher final : public Fetcher {
 
   std::shared_ptr<FetchCall> FetchBlocks(const ObjectRef& pack, std::vector<BlockRange> blocks,
                                          FetchPolicy policy, BytesCallback callback) override {
-    const auto read_blocks = [this, pack, blocks = std::move(blocks)] {
+    const auto read_blocks = [this, pack, policy, blocks = std::move(blocks)] {
       StatusOr<FetchedBytes> result = ReadBlocks(pack, blocks);
-      if (result.ok() || absl::IsNotFound(result.status())) return result;
-      // Another export may have moved or repaired the object.
+      if (result.ok() ||
+          (absl::IsNotFound(result.status()) &&
+           (policy.priority != FetchPriority::kDemand || !reader_->TryBeginRecheck()))) {
+        return result;
+      }
+      // Another export may have added, moved or repaired the object.
       return reader_->UpdateIndex().ok() ? ReadBlocks(pack, blocks) : result;
     };
     const auto finish = [=, this, callback = std::move(callback)](StatusOr<FetchedBytes> result) {

@@ -44,6 +44,14 @@ Status ExportReader::UpdateIndex() {
   return OkStatus();
 }
 
+bool ExportReader::TryBeginRecheck() const {
+  const MonotonicTime now = GetMonotonicTime();
+  const MutexLock lock(mutex_);
+  if (!recheck_tokens_.HasToken(now)) return false;
+  recheck_tokens_.TakeToken(now);
+  return true;
+}
+
 std::shared_ptr<const ExportIndex> ExportReader::GetIndex() const {
   const MutexLock lock(mutex_);
   return index_;
@@ -57,6 +65,11 @@ Status ExportReader::CheckExtent(const Extent& extent) const {
   const std::shared_ptr<const ExportIndex> index = GetIndex();
   // A restarted daemon may get a read before it has loaded the index.
   return index == nullptr || index->IsExported(extent) ? OkStatus() : MakeOutsideError();
+}
+
+bool ExportReader::HasPack(const Extent& extent) const {
+  const std::shared_ptr<const ExportIndex> index = GetIndex();
+  return index == nullptr || !extent.block || index->FindObject(extent.block->pack.hash) != nullptr;
 }
 
 StatusOr<std::string> ExportReader::ReadRange(const ObjectRef& object, uint64_t offset,

@@ -7,6 +7,7 @@
 #include "base/file_system.h"
 #include "base/lru_cache.h"
 #include "base/mutex.h"
+#include "base/token_bucket.h"
 #include "format/export_index.h"
 
 namespace zenith {
@@ -28,6 +29,10 @@ class ExportReader {
 
   // Loads the index if another export has replaced it.
   Status UpdateIndex();
+  // Call before reporting that something is outside the export, which the loaded index may be too
+  // old to have. Returns true if the caller should update the index first, which it does not while
+  // misses follow each other so fast that the index is at most kRecheckInterval old. Never blocks.
+  bool TryBeginRecheck() const;
   // Null until UpdateIndex has succeeded. Never blocks.
   std::shared_ptr<const ExportIndex> GetIndex() const;
 
@@ -37,7 +42,13 @@ class ExportReader {
   // same. Never blocks.
   Status CheckExtent(const Extent& extent) const;
 
+  // Returns false if the loaded index lacks the pack of `extent`. Never blocks.
+  bool HasPack(const Extent& extent) const;
+
  private:
+  static constexpr int kMaxRecheckBurst = 10;
+  static constexpr std::chrono::milliseconds kRecheckInterval{100};
+
   Status MakeOutsideError() const;
 
   const std::string store_;
@@ -47,6 +58,7 @@ class ExportReader {
   Mutex open_mutex_;
   mutable Mutex mutex_;  // Never held across I/O.
   std::shared_ptr<const ExportIndex> index_ ABSL_GUARDED_BY(mutex_);
+  mutable TokenBucket recheck_tokens_ ABSL_GUARDED_BY(mutex_){kMaxRecheckBurst, kRecheckInterval};
   // By segment number. The index and the files change together, since a store may be replaced.
   using FileCache = LruCache<uint64_t, std::shared_ptr<File>>;
   std::shared_ptr<FileCache> files_ ABSL_GUARDED_BY(mutex_);

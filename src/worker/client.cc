@@ -202,6 +202,16 @@ class ClientImpl final : public Client {
   }
 
  private:
+  // Misses are normal in a store, so they wait for no throttle.
+  Status RefreshAfterMiss() {
+    if (options_.store == nullptr)
+      return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait);
+    const auto index = options_.store->GetIndex();
+    const bool is_adopted = index != nullptr && index->manifest == tracker_.GetManifest()->bytes;
+    if (is_adopted && !options_.store->TryBeginRecheck()) return OkStatus();
+    return tracker_.Refresh(/*bypass_cache=*/true);
+  }
+
   Status ApplyFloor() {
     const Revision first =
         options_.tag.empty() ? tracker_.GetRevision() : tag_follower_.GetRevision();
@@ -224,14 +234,12 @@ class ClientImpl final : public Client {
   RefreshLimiter refresh_limiter_{[this] { return tracker_.Refresh(/*bypass_cache=*/true); }};
   ExtentRelocator relocator_{
       blocks_,
-      {[this] { return tracker_.GetManifest(); },
-       [this] { return refresh_limiter_.Refresh([] { return true; }, ThrottlePolicy::kWait); },
+      {[this] { return tracker_.GetManifest(); }, [this] { return RefreshAfterMiss(); },
        [this] { return tracker_.IsOnline(); },
        [this] { return tracker_.revision_log().ListPurgeManifests(*tracker_.GetManifest()); },
        [this](LoadContext& loads) { return catalogs_.MakeCacheReader(loads); }}};
-  // A store keeps the packs that a purge has withdrawn, and may lack their replacements.
-  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_,
-                         options_.store != nullptr ? nullptr : &relocator_, options_.store.get()};
+  CatalogStore catalogs_{blocks_, catalog_cache_, prefetch_pool_, &relocator_,
+                         options_.store.get()};
   BlockCache block_cache_{[this] {
     const uint64_t catalog_bytes = GetShareBytes(kCatalogMemory);
     return GetShareBytes(kDecodedBlockMemory) + catalog_bytes -

@@ -113,14 +113,26 @@ StatusOr<ListingPtr> CatalogStore::RelocateCatalog(const ObjectRef& catalog, con
   return relocator_->RelocateCatalog(reader, catalog, error, loads);
 }
 
+// A store keeps purged packs until it is pruned, and may lack the replacements of those that only
+// expired revisions use. So only the extents of absent packs are relocated.
+Status CatalogStore::CheckStoreExtents(const TreeReader& reader, std::span<FileExtent> extents,
+                                       LoadContext& loads) {
+  for (FileExtent& item : extents) {
+    if (Status status = store_->CheckExtent(item.extent); !status.ok())
+      return relocator_->IsRefreshPending(loads) ? MakePendingError() : status;
+    if (store_->HasPack(item.extent)) continue;
+    ZENITH_RETURN_IF_ERROR(
+        relocator_->RelocateExtents(reader, prefetching_reader_, {&item, 1}, loads));
+  }
+  return OkStatus();
+}
+
 TreeReader CatalogStore::MakeReader(LoadContext& loads) {
   return TreeReader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
       cache_,
       [this, &loads](const TreeReader& reader, std::span<FileExtent> extents) -> Status {
-        for (const FileExtent& item : store_ != nullptr ? extents : extents.first(0)) {
-          ZENITH_RETURN_IF_ERROR(store_->CheckExtent(item.extent));
-        }
+        if (store_ != nullptr) return CheckStoreExtents(reader, extents, loads);
         return relocator_ ? relocator_->RelocateExtents(reader, prefetching_reader_, extents, loads)
                           : OkStatus();
       },

@@ -55,6 +55,9 @@ class CatalogStore {
   const TreeReader& prefetching_reader() const { return prefetching_reader_; }
 
  private:
+  // The TreeReader::Relocator of a store's mount, which must have a relocator.
+  Status CheckStoreExtents(const TreeReader& reader, std::span<FileExtent> extents,
+                           LoadContext& loads);
   // Returns the redacted copy of `catalog` if it is in memory, and otherwise `error`.
   StatusOr<ListingPtr> FindRelocatedCatalog(const ObjectRef& catalog, const Status& error) const;
   // Returns kNotFound if such a copy exists, so that no lookup requests the original again.

@@ -49,11 +49,13 @@ class ExtentRelocator {
   // False only if `reader` shows that the adopted purge list lacks `pack`.
   bool MayBePurged(const TreeReader& reader, const Hash& pack) const;
 
+  // Refreshes the manifest once for `loads`, and returns true until that has ended. The source may
+  // have deleted or added an object since this worker last asked it.
+  bool IsRefreshPending(LoadContext& loads);
+
   void Stop() { refresh_pool_.WaitUntilIdle(); }
 
  private:
-  // The servers may have deleted an object before this worker has adopted the purge.
-  bool IsRefreshPending(LoadContext& loads);
   // An earlier read may have cached the bytes of `extent` in the block that an earlier purge list
   // names. Returns that extent, or kNotFound. Fetches nothing.
   StatusOr<Extent> FindCachedRelocation(const Extent& extent, LoadContext& loads) const;
