@@ -131,3 +131,27 @@ def test_jobs_start_after_the_origin_has_lost_an_unconfirmed_move(cluster, comma
         assert job.stdout == "2" and "move the tag" in job.stderr
         assert "move the tag" in run_zenith("probe", mount.path).stdout
         mount.restart()
+
+
+def test_jobs_start_after_the_origin_has_lost_a_move_that_follows_a_withdrawal(cluster):
+    (replica,) = start_group(cluster, 1)
+    for content in "123":
+        cluster.publish({"file": content}, "app", "--tag=stable", "--move-tag")
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    replica.stop()
+    cluster.run_publisher_command("tag", "stable", 2, "--move-tag", "--confirm-timeout=1ms",
+                                  expected_exit_code=EXIT_UNCONFIRMED)
+    mount = cluster.start_mount("--tag=stable", sources=[cluster.origin, replica])
+    destroy_disk(cluster.origin)
+    replica.start()
+    cluster.origin.start()
+    cluster.publish({"file": "later"}, "other")
+    command = ["run", mount.path, "--", "cat", mount.path / "app/file"]
+    for _ in range(2):
+        wait_until(lambda: "never goes back" in mount.get_status()["problem"])
+        assert run_zenith(*command).stdout == "2"
+        mount.restart()
+
+    cluster.run_publisher_command("tag", "stable", 2, "--move-tag")
+    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
+    wait_until(lambda: run_zenith(*command, expected_exit_code=None).returncode, "the withdrawal")

@@ -23,12 +23,11 @@ StatusOr<Revision> LookUpTag(const TreeReader& reader, const Manifest& manifest,
   return LookUpRevision(reader, manifest, *number);
 }
 
-StatusOr<uint64_t> LookUpHighestTaggedNumber(const TreeReader& reader, const Manifest& manifest,
-                                             const std::string& name) {
+StatusOr<TagHistory> LookUpTagHistory(const TreeReader& reader, const Manifest& manifest,
+                                      const std::string& name) {
   ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
                           RevisionIndex::Open(reader, manifest.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const TagHistory history, index.GetTagHistory(name));
-  return history.highest_revision;
+  return index.GetTagHistory(name);
 }
 
 }  // namespace zenith

@@ -1,6 +1,7 @@
 // Lookups in the revision index of a manifest. An absent revision or tag is kNotFound.
 #pragma once
 
+#include "catalog/revision_index.h"
 #include "catalog/tree_reader.h"
 #include "format/manifest.h"
 #include "worker/revision/revision.h"
@@ -15,9 +16,8 @@ StatusOr<Revision> LookUpRevision(const TreeReader& reader, const Manifest& mani
                                   uint64_t number);
 StatusOr<Revision> LookUpTag(const TreeReader& reader, const Manifest& manifest,
                              std::string_view name);
-// Returns TagHistory::highest_revision.
-StatusOr<uint64_t> LookUpHighestTaggedNumber(const TreeReader& reader, const Manifest& manifest,
-                                             const std::string& name);
+StatusOr<TagHistory> LookUpTagHistory(const TreeReader& reader, const Manifest& manifest,
+                                      const std::string& name);
 
 // False if the index could not be loaded.
 inline bool IsConclusive(const Status& status) { return status.ok() || absl::IsNotFound(status); }

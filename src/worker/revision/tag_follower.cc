@@ -41,7 +41,7 @@ void TagFollower::AdoptRecordedWithdrawal() {
   if (number == 0) return;
   for (const MountRecord& other : state_.LoadOtherRecords()) {
     const auto tagged = LookUpState(catalogs_.local_reader(), other.adopted->manifest);
-    if (tagged.ok() && tagged->revision.number < number && tagged->highest_number >= number)
+    if (tagged.ok() && tagged->revision.number < number && tagged->HasWithdrawn(number))
       tracker_.Adopt(*other.adopted).IgnoreError();
   }
 }
@@ -63,9 +63,23 @@ StatusOr<TagFollower::TagState> TagFollower::LookUpState(const TreeReader& reade
     return state;
   }
   ZENITH_ASSIGN_OR_RETURN(state.revision, LookUpTag(reader, manifest, options_.tag));
-  ZENITH_ASSIGN_OR_RETURN(state.highest_number,
-                          LookUpHighestTaggedNumber(reader, manifest, options_.tag));
+  ZENITH_ASSIGN_OR_RETURN(const TagHistory history,
+                          LookUpTagHistory(reader, manifest, options_.tag));
+  state.highest_number = history.highest_revision;
+  state.lost_number = FindLostMove(manifest, history.changed_by);
   return state;
+}
+
+uint64_t TagFollower::FindLostMove(const Manifest& manifest, uint64_t changed_by) const {
+  MutexLock lock(mutex_);
+  const ManifestPtr recorded = recorded_manifest_;
+  lock.unlock();
+  if (recorded == nullptr || recorded->manifest.revision >= manifest.revision) return 0;
+  const TreeReader& reader = catalogs_.local_reader();
+  const auto history = LookUpTagHistory(reader, recorded->manifest, options_.tag);
+  // A revision that descends from the recorded one has that change of the tag, or a later one.
+  if (!history.ok() || history->changed_by <= changed_by) return 0;
+  return LookUpTag(reader, recorded->manifest, options_.tag).value_or(Revision()).number;
 }
 
 Status TagFollower::LoadRecord() {
@@ -206,9 +220,9 @@ Status TagFollower::CheckTag(uint64_t live_number) const {
       "{0}: it names revision {1}, and a mount never goes back from {2}; move the tag to revision "
       "{2} or later",
       context, state.revision.number, min_number);
-  return {state.highest_number >= min_number ? StatusCode::kOutOfRange
-                                             : StatusCode::kFailedPrecondition,
-          message};
+  return {
+      state.HasWithdrawn(min_number) ? StatusCode::kOutOfRange : StatusCode::kFailedPrecondition,
+      message};
 }
 
 std::optional<uint64_t> TagFollower::FindVoidedRevision() const {

@@ -60,11 +60,21 @@ class TagFollower {
   struct TagState {
     Revision revision;
     uint64_t highest_number = 0;  // That the tag has named, according to the same index.
+    uint64_t lost_number = 0;     // See FindLostMove.
+
+    // For a `number` above `revision`.
+    bool HasWithdrawn(uint64_t number) const {
+      return highest_number >= number && number != lost_number;
+    }
   };
 
   // Returns the number that kExportTag names under `manifest`, or 0 for any other tag.
   uint64_t GetExportedNumber(const Manifest& manifest) const;
   StatusOr<TagState> LookUpState(const TreeReader& reader, const Manifest& manifest) const;
+  // Returns the revision to which this mount has followed the tag, if the origin has lost that
+  // move: `changed_by`, the tag's last change according to the later `manifest`, precedes it.
+  // Otherwise 0.
+  uint64_t FindLostMove(const Manifest& manifest, uint64_t changed_by) const;
   Status LoadRecord();
   // For a new mount. Adopts a manifest of another mount of the cache that withdraws the
   // followed revision, which therefore stays.
