@@ -58,7 +58,7 @@ zenith_add_mutant(Z4 *WithoutReplicas "dropped a confirmed publish"
 # journal/replication-state-machine.md describes these two.
 zenith_add_mutant(lost_acknowledgement *SurvivesTwoOrigins "two trees|confirmed publish"
   origin_proposal.cc "!state_.is_proposal_verified &&" "false &&")
-zenith_add_mutant(lost_proposal *SurvivesTwoOrigins "two trees|confirmed publish"
+zenith_add_mutant(lost_proposal *LastCopyOfAProposal "two trees|confirmed publish"
   origin_quorums.cc "|| HasLaterProposal(leader)" "")
 zenith_add_mutant(N4401 *SnapshotLacksTheSuccessor "confirmed publish"
   origin_quorums.cc "if (!MayBeRolledBack(leader, replica))" "if (!IsUnverified(leader, replica))")

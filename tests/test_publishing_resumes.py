@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from harness import run_zenith, wait_until, write_tree
+from harness import find_free_port, run_zenith, wait_until, write_tree
+from harness.fault_relay import FaultRelay
 from harness.replication import create_origin, publish, start_group
 from harness.repositories import (
     check_directory, destroy_disk, generate_release, get_status, mount_small_disk,
@@ -145,3 +146,21 @@ def test_former_replica_follows_a_date_as_the_next_revision(cluster):
     cluster.origin = origin.start()
     replica.start()
     publish(cluster, "third")
+
+
+def test_new_replica_confirms_after_a_restart_before_its_first_admission(cluster):
+    def drop_offers_of_ready_origin(request_body, forward):
+        if request_body and get_status(origin)["problem"] == "":
+            raise OSError("the admission is dropped")
+        return forward()
+
+    port = find_free_port()
+    with FaultRelay(port) as relay:
+        relay.intercept = drop_offers_of_ready_origin
+        origin = cluster.origin = create_origin(cluster, [relay.url]).start()
+        replica = cluster.start_replica(port=port)
+        wait_until(lambda: get_status(origin)["problem"] == "", "the origin's recovery", timeout=30)
+        assert not get_status(replica)["voter"]
+        replica.restart().restart()
+        relay.intercept = lambda _, forward: forward()
+        publish(cluster, "first")

@@ -71,15 +71,30 @@ bool IsWitnessOfAnotherRepository(const replication::NodeRecord& record) {
   return writer.ends_with(" " + target) && !writer.starts_with(id);
 }
 
+std::string ReadEpochWitness(const replication::NodeRecord& record) {
+  return ReadWitness(IsWitnessOfAnotherRepository(record) ? GetOwnWitnessPath(record)
+                                                          : GetWitnessPath(record));
+}
+
 }  // namespace
 
 void UpdateEpochWitness(const replication::NodeRecord& record) {
-  if (record.default_name.empty() || (record.is_witnessed && HasEpochWitness(record))) return;
-  const bool has_witness = record.is_witnessed && record.epoch;
   // A removal would also invalidate the witness of another repository's replica.
-  const std::string target = has_witness ? FormatWitness(*record.epoch) : "none";
-  if (const std::string id = GetRepositoryId(record); !id.empty()) {
-    WriteWitness(GetOwnWitnessPath(record), has_witness ? target : "");
+  std::string target = "none";
+  if (record.epoch && record.is_witnessed) {
+    target = FormatWitness(*record.epoch);
+  } else if (record.epoch && !record.first_instance.empty()) {
+    target = fmt::format("{}-{}", FormatWitness(*record.epoch), record.first_instance);
+  }
+  if (record.default_name.empty()) return;
+  const std::string id = GetRepositoryId(record);
+  // After an upgrade, only the shared witness exists.
+  if (ReadEpochWitness(record) == target &&
+      (id.empty() || ReadWitness(GetOwnWitnessPath(record)) == target)) {
+    return;
+  }
+  if (!id.empty()) {
+    WriteWitness(GetOwnWitnessPath(record), target);
     WriteWitness(GetLastWriterPath(record), fmt::format("{} {}", id, target));
   } else {
     WriteWitness(GetLastWriterPath(record), "");
@@ -87,10 +102,12 @@ void UpdateEpochWitness(const replication::NodeRecord& record) {
   WriteWitness(GetWitnessPath(record), target);
 }
 
-bool HasEpochWitness(const replication::NodeRecord& record) {
-  const std::string path =
-      IsWitnessOfAnotherRepository(record) ? GetOwnWitnessPath(record) : GetWitnessPath(record);
-  return record.epoch && ReadWitness(path) == FormatWitness(*record.epoch);
+void LoadEpochWitness(replication::NodeRecord& record) {
+  if (!record.epoch) return;
+  const std::string target = ReadEpochWitness(record);
+  record.is_witnessed = target == FormatWitness(*record.epoch);
+  const std::string prefix = FormatWitness(*record.epoch) + "-";
+  record.first_instance = target.starts_with(prefix) ? target.substr(prefix.size()) : "";
 }
 
 void UpdateRevisionWitness(const Repository& repository) {

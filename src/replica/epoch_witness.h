@@ -8,11 +8,12 @@
 
 namespace zenith {
 
-// Stores the witness of `record` if `record.is_witnessed`, and otherwise invalidates the replica's.
-// A failure leaves no witness that this user would accept.
+// Stores the witness of `record` if it has `is_witnessed` or `first_instance`, and otherwise
+// invalidates the replica's. A failure leaves no witness that this user would accept.
 void UpdateEpochWitness(const replication::NodeRecord& record);
 
-bool HasEpochWitness(const replication::NodeRecord& record);
+// Sets `is_witnessed` and `first_instance` of a `record` that was read from its file.
+void LoadEpochWitness(replication::NodeRecord& record);
 
 // These two need a head. The first raises the witness of the directory to the head's revision.
 void UpdateRevisionWitness(const Repository& repository);

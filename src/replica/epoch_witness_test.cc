@@ -9,6 +9,11 @@ namespace {
 
 using replication::NodeRecord;
 
+bool HasEpochWitness(NodeRecord record) {
+  LoadEpochWitness(record);
+  return record.is_witnessed;
+}
+
 class EpochWitnessTest : public testing::Test {
  protected:
   void TearDown() override {
@@ -51,6 +56,19 @@ TEST_F(EpochWitnessTest, ChangeByAnEarlierVersionOutdatesTheOwnWitness) {
   std::filesystem::create_symlink("3-1000", shared_path_);
   EXPECT_FALSE(HasEpochWitness(MakeRecord("first", 1)));
   EXPECT_TRUE(HasEpochWitness(MakeRecord("first", 3)));
+}
+
+TEST_F(EpochWitnessTest, FirstInstanceSurvivesOnlyWithTheLatestEpoch) {
+  NodeRecord record = MakeRecord("first", 2);
+  record.is_witnessed = false;
+  record.first_instance = "process";
+  UpdateEpochWitness(record);
+  for (const uint64_t epoch_id : {1, 2}) {
+    NodeRecord loaded = MakeRecord("first", epoch_id);
+    LoadEpochWitness(loaded);
+    EXPECT_FALSE(loaded.is_witnessed);
+    EXPECT_EQ(loaded.first_instance, epoch_id == 2 ? "process" : "");
+  }
 }
 
 }  // namespace

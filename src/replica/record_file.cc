@@ -116,7 +116,7 @@ Status WriteNodeRecord(const Repository& repository, const NodeRecord& record) {
 NodeRecord MigrateNodeRecord(const Repository& repository) {
   const OldFiles files = ReadOldFiles(repository);
   auto [record, lacks_role] = ReadRecord(repository, files);
-  record.is_witnessed = HasEpochWitness(record);
+  LoadEpochWitness(record);
   // The process may report an epoch that its predecessor stored just before a crash.
   UpdateEpochWitness(record);
   if ((files.empty() && !lacks_role) || !WriteNodeRecord(repository, record).ok()) return record;

@@ -78,6 +78,9 @@ struct NodeRecord {
   // Not in the file, but in memory that outlasts the process: since an origin admitted the replica,
   // its machine has kept running, and the file has lost no epoch. See replica/epoch_witness.h.
   bool is_witnessed = false;
+  // Kept like `is_witnessed`, until that is set: the earliest process since whose start the file
+  // has lost no epoch. Empty until it accepts an offer.
+  std::string first_instance;
   std::string default_name;  // With which it first accepted an offer.
   // The keys of which the origin of `epoch` requires one in each status. Unless this is empty, that
   // origin signs its own status too, and a starting replica ignores unsigned statuses.

@@ -40,6 +40,7 @@ StatusOr<NodeStatus> DecodeFields(const nlohmann::json& value) {
   status.is_epoch_unverified = value.value("unverified_epoch", status.is_stale);
   status.reaches_origin = value.value("reaches_origin", false);
   status.is_epoch_witnessed = value.value("witnessed_epoch", false);
+  status.first_instance = value.value("first_instance", "");
   if (!value.at("epoch").is_null()) status.epoch = DecodeEpoch(value.at("epoch"));
   if (status.epoch && (status.epoch->limit > kMaxEpochLimit ||
                        status.epoch->last_revision.value_or(0) > status.epoch->limit)) {
@@ -107,6 +108,7 @@ std::string EncodeNodeStatus(const NodeStatus& status, std::string_view nonce) {
   if (status.is_stale) value["stale"] = true;
   if (status.is_epoch_unverified) value["unverified_epoch"] = true;
   if (status.is_epoch_witnessed) value["witnessed_epoch"] = true;
+  if (!status.first_instance.empty()) value["first_instance"] = status.first_instance;
   if (status.reaches_origin) value["reaches_origin"] = true;
   if (status.missing_object) value["missing_object"] = status.missing_object->ToHex();
   nlohmann::json& peers = value[GetPeersKey(status)];

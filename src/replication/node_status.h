@@ -67,6 +67,7 @@ struct NodeStatus {
   // A replica may have lost a later epoch than `epoch`, and has not been admitted since.
   bool is_epoch_unverified = false;
   bool is_epoch_witnessed = false;  // See NodeRecord::is_witnessed.
+  std::string first_instance;       // See NodeRecord.
   bool reaches_origin = false;      // An origin has answered the replica's last poll of it.
   // Not encoded. A voter has stored another list of replicas than that of its admission.
   bool is_list_changing = false;

@@ -11,7 +11,9 @@ namespace {
 // Whether `replica` may have started on a snapshot, which nothing on its disk would show.
 bool MayBeRolledBack(const LeaderState& leader, const ReplicaView& replica) {
   return replica.status && !HasKeptEpochs(*replica.status) && !replica.is_successor_ruled_out &&
-         !leader.recovery_instances.contains(replica.instance);
+         !leader.recovery_instances.contains(replica.instance) &&
+         (replica.status->first_instance.empty() ||
+          !leader.recovery_instances.contains(replica.status->first_instance));
 }
 
 bool IsUnverified(const LeaderState& leader, const ReplicaView& replica) {

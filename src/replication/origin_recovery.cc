@@ -60,7 +60,9 @@ bool Recovery::TakeResponses(std::span<const ReplicaUrls> lists, const QuorumRul
   state_.query = *std::move(result);
   RejectImpostors(transition_.record(), state_.query);
   for (const NodeResponse& response : state_.query.responses) {
-    state_.answered_instances.insert(response.status.instance);
+    const NodeStatus& status = response.status;
+    state_.answered_instances.insert(status.instance);
+    if (!status.first_instance.empty()) state_.answered_instances.insert(status.first_instance);
   }
   return true;
 }

@@ -19,8 +19,9 @@ void Start(ReplicaState& state, Transition& transition) {
   }
   state.is_epoch_unverified = record.phase != SyncPhase::kVerified;
   record.is_witnessed &= !state.is_epoch_unverified;
+  if (state.config.is_restored_copy) record.first_instance.clear();
   // A copy of another replica's directory must not take its name.
-  if (state.is_stale) record.default_name.clear();
+  if (state.is_stale && record.first_instance.empty()) record.default_name.clear();
   if (!record.default_name.empty()) state.config.default_name = record.default_name;
   state.catch_up_error = UnavailableError("syncing with the upstreams");
   state.heartbeat_time = transition.now();
@@ -228,6 +229,7 @@ void AddStatus(const ReplicaState& state, NodeStatus& status) {
   status.is_stale = state.is_stale;
   status.is_epoch_unverified = state.is_epoch_unverified;
   status.is_epoch_witnessed = stored.is_witnessed && !state.is_epoch_unverified;
+  status.first_instance = state.core.record.first_instance;
   status.reaches_origin =
       state.upstreams.has_reached_origin && !state.upstreams.is_origin_unreachable;
   status.epoch = stored.epoch;

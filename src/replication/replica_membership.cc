@@ -57,6 +57,9 @@ StatusOr<bool> AcceptOffer(ReplicaState& state, const EpochOffer& offer, Monoton
   if (offer.admitted_instance == state.config.instance) {
     record.phase = SyncPhase::kVerified;
     record.is_witnessed = true;
+    record.first_instance.clear();
+  } else if (!record.is_witnessed && record.first_instance.empty()) {
+    record.first_instance = state.config.instance;
   }
   return true;
 }

@@ -237,6 +237,46 @@ TEST(SimulationTest, OriginResumesAfterTheFailedStartOfAnother) {
   }
 }
 
+// Replica 2 has only the successor's proposal, 3 loses the established epoch, and 4 has missed
+// both.
+TEST(SimulationTest, ReplacedOriginHeedsTheLastCopyOfAProposal) {
+  const Scenario scenario{.origin_count = 2};
+  Simulation simulation = RunChoices(scenario, {{kToggleIsolation}, {kToggleIsolation, 4}});
+  simulation.Apply({kRestart, 1});
+  const MonotonicTime deadline = simulation.now() + 10s;
+  while (!simulation.IsAvailable(1)) ASSERT_TRUE(simulation.RunStep(deadline));
+  for (const Choice& choice : std::vector<Choice>{{kToggleIsolation, 1},
+                                                  {kPublish, 1},
+                                                  {kCrash, 1},
+                                                  {kRestartEmpty, 3},
+                                                  {kToggleIsolation, 4},
+                                                  {kToggleIsolation},
+                                                  {kPublish},
+                                                  {kWait},
+                                                  {kWait}}) {
+    simulation.Apply(choice);
+    simulation.RunFor(1500ms);
+  }
+  EXPECT_EQ(simulation.violation(), "");
+}
+
+// The replicas restart after each step of the first start in turn.
+TEST(SimulationTest, NewReplicasConfirmAfterRestartsAtAnyTime) {
+  const Scenario scenario;
+  Simulation start(&scenario);
+  const MonotonicTime deadline = start.now() + 1s;
+  while (start.RunStep(deadline)) {
+    Simulation simulation = start;
+    for (const int node : {1, 2, 3, 1, 2, 3}) simulation.Apply({kRestart, node});
+    simulation.RunFor(5s);
+    ASSERT_TRUE(simulation.IsAvailable(0));
+    simulation.Apply({kPublish});
+    simulation.RunFor(5s);
+    ASSERT_EQ(simulation.violation(), "");
+    ASSERT_EQ(simulation.GetConfirmedCount(), 1);
+  }
+}
+
 TEST(SimulationTest, ForcedRecoveryWaitsForAReplicaWhoseStatusItRejects) {
   const Scenario scenario;
   const Simulation simulation = RunChoices(scenario, {{kToggleLink, 1, 0},

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness import find_free_port, run_zenith, wait_until
+from harness import find_free_port, run_zenith
 from harness.cluster import Cluster
 from harness.fault_relay import FaultRelay
 from harness.replication import create_origin, publish, start_group, start_relayed_group
@@ -168,24 +168,6 @@ def test_gc_refuses_a_replayed_report_of_a_replica(cluster):
         command = ["gc", relay.url, "--key", cluster.publisher_key]
         run_zenith(*command)
         assert run_zenith(*command, expected_exit_code=None).returncode != 0
-
-
-def test_new_replica_confirms_after_a_restart_before_its_first_admission(cluster):
-    def drop_offers_of_ready_origin(request_body, forward):
-        if request_body and get_status(origin)["problem"] == "":
-            raise OSError("the admission is dropped")
-        return forward()
-
-    port = find_free_port()
-    with FaultRelay(port) as relay:
-        relay.intercept = drop_offers_of_ready_origin
-        origin = cluster.origin = create_origin(cluster, [relay.url]).start()
-        replica = cluster.start_replica(port=port)
-        wait_until(lambda: get_status(origin)["problem"] == "", "the origin's recovery", timeout=30)
-        assert not get_status(replica)["voter"]
-        replica.restart()
-        relay.intercept = lambda _, forward: forward()
-        assert try_publish(cluster) is not None
 
 
 def test_replica_that_has_missed_a_replacement_of_the_key_serves_without_the_origin(cluster):

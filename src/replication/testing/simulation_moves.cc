@@ -201,6 +201,7 @@ void Simulation::Apply(const Choice& choice) {
     // Half of the other restarts are those of the machine.
     if ((move != kRestart && move != kChangeList) || DrawChance(50)) {
       node.disk.record.is_witnessed = false;
+      node.disk.record.first_instance.clear();
     }
     // The promises are suspended.
     if (move == kRestartForced) confirmations_.clear();
