@@ -1,6 +1,10 @@
 """A proxy serves and follows its servers while its disk, tasks or descriptors fail."""
 
+import os
+import random
+
 from harness import wait_until
+from history.conftest import start_relay  # noqa: F401 (fixture)
 from history.test_slow_sources import restart_with_host_faults
 from test_published_replicas import (  # noqa: F401 (fixture)
     assert_new_release_arrives, change_replicas, get_proxy_status_code, replicas,
@@ -61,3 +65,26 @@ def test_proxy_with_a_hung_disk_reports_its_site(cluster, tmp_path):
         wait_for_site(cluster, "site")
         revision = cluster.publish({"file": "new"}, "/new")["revision"]
         wait_for_site(cluster, "site", lambda site: site["proxies"][0]["revision"] == revision)
+
+
+def test_connections_to_many_upstreams_leave_descriptors_to_workers(
+        cluster, start_relay, tmp_path):  # noqa: F811
+    content = random.Random(0).randbytes(100_000)
+    origin = cluster.start_origin()
+    cluster.publish({"file": content}, "/release")
+    relays = [start_relay(origin) for _ in range(8)]
+    proxy = cluster.start_proxy("--no-warm-up", "--threads=2", allowed=relays)
+    proxy.stop()
+    exchanges = []
+    for relay in relays:
+        relay.round_trip_s = 0.02  # The proxy keeps connections only to distant upstreams.
+        relay.reply_filters.append(exchanges.append)
+    wrapper = tmp_path / "limited-zenith"
+    wrapper.write_text(f'#!/bin/sh\nulimit -n 256\nexec {proxy.binary} "$@"\n')
+    wrapper.chmod(0o755)
+    proxy.binary = wrapper
+    proxy.start()
+    wait_until(lambda: sum("padding" in exchange.target for exchange in exchanges) >= 64)
+    mount = cluster.start_mount(sources=relays[:1], proxies=[proxy])
+    assert (mount.path / "release/file").read_bytes() == content
+    assert len(os.listdir(f"/proc/{proxy.process.pid}/fd")) < 192

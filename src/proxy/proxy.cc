@@ -1,5 +1,7 @@
 #include "proxy/proxy.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 
@@ -28,12 +30,29 @@ constexpr int kMaxStatusRequests = 64;
 constexpr size_t kMaxRepositoriesHeaderBytes = 32 * kKiB;
 constexpr std::chrono::milliseconds kCacheMetricsInterval{500};
 
+// Bounds the idle upstream connections, so that they leave most descriptors to workers and files.
+int GetMaxIdleConnectionCount() {
+  return static_cast<int>(std::min<int64_t>(2048, sysconf(_SC_OPEN_MAX) / 4));
+}
+
+// Returns the fraction of GetWarmConnectionCount that fits that bound for each upstream.
+double GetWarmConnectionFraction(const ProxyOptions& options) {
+  constexpr size_t kTypicalPublishedReplicaCount = 4;
+  const size_t upstream_count = options.allowed_upstreams.size() +
+                                kTypicalPublishedReplicaCount * options.trusted_roots.size();
+  const int connection_count =
+      GetWarmConnectionCount(ObjectClass::kPack) + GetWarmConnectionCount(ObjectClass::kMetadata);
+  return std::min(
+      1.0, GetMaxIdleConnectionCount() / static_cast<double>(upstream_count * connection_count));
+}
+
 class SiteProxy final : public Proxy {
  public:
   SiteProxy(const ProxyOptions& options, std::shared_ptr<ReplicaDirectory> directory,
             std::unique_ptr<DiskCache> disk_cache, std::unique_ptr<HttpClient> client,
             std::unique_ptr<HttpClient> object_client, std::unique_ptr<HttpClient> trace_client)
-      : directory_(std::move(directory)),
+      : warm_connection_fraction_(GetWarmConnectionFraction(options)),
+        directory_(std::move(directory)),
         peer_tracker_(options.peer_threshold),
         suspects_(options.cache_directory),
         cache_(std::move(disk_cache), &suspects_),
@@ -100,9 +119,10 @@ class SiteProxy final : public Proxy {
     for (const auto& [object_class, padding_bytes] :
          {std::pair(ObjectClass::kPack, kPaddingBytes),
           std::pair(ObjectClass::kMetadata, kMetadataPaddingBytes)}) {
-      KeepConnectionsOpen(*object_client_,
-                          {url, GetWarmConnectionCount(object_class), warms_up ? padding_bytes : 0,
-                           static_cast<int>(object_class), stop_token});
+      const auto connection_count =
+          static_cast<int>(warm_connection_fraction_ * GetWarmConnectionCount(object_class));
+      KeepConnectionsOpen(*object_client_, {url, connection_count, warms_up ? padding_bytes : 0,
+                                            static_cast<int>(object_class), stop_token});
     }
   }
 
@@ -298,6 +318,7 @@ class SiteProxy final : public Proxy {
   }
 
   ProxyMetrics& metrics_ = ProxyMetrics::Get();
+  const double warm_connection_fraction_;
   const std::shared_ptr<ReplicaDirectory> directory_;
   PeerTracker peer_tracker_;
   std::atomic<int> status_request_count_{0};
@@ -340,8 +361,9 @@ StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
     if (directory->MayRedirectTo(target)) return OkStatus();
     return PermissionDeniedError("it is not below an --allow URL of this proxy");
   };
-  const HttpClientOptions client_options{
-      .max_idle_connections = 2048, .ca_file = options.ca_file, .check_redirect = check_redirect};
+  const HttpClientOptions client_options{.max_idle_connections = GetMaxIdleConnectionCount(),
+                                         .ca_file = options.ca_file,
+                                         .check_redirect = check_redirect};
   ZENITH_ASSIGN_OR_RETURN(auto client, HttpClient::Create(client_options));
   ZENITH_ASSIGN_OR_RETURN(auto object_client, HttpClient::Create(client_options));
   ZENITH_ASSIGN_OR_RETURN(auto trace_client, HttpClient::Create(client_options));
