@@ -14,6 +14,35 @@ bool IsRedirect(int status) {
   return status == 301 || status == 302 || status == 303 || status == 307 || status == 308;
 }
 
+struct ContentRange {
+  ByteRange range;
+  std::optional<uint64_t> total_size;
+};
+
+// Returns std::nullopt unless the response has status 206 and a valid Content-Range.
+std::optional<ContentRange> ParseContentRange(const ResponseParser& parser) {
+  if (!parser.has_header() || parser.response().status != 206) return std::nullopt;
+  std::string_view text = parser.response().headers.Get("Content-Range").value_or("");
+  constexpr std::string_view kPrefix = "bytes ";
+  if (!text.starts_with(kPrefix)) return std::nullopt;
+  text.remove_prefix(kPrefix.size());
+  const size_t dash_index = text.find('-');
+  const size_t slash_index = text.find('/');
+  if (slash_index == text.npos || dash_index > slash_index) return std::nullopt;
+  const auto first = ParseUint64(text.substr(0, dash_index));
+  const auto last = ParseUint64(text.substr(dash_index + 1, slash_index - dash_index - 1));
+  const auto total_size = ParseUint64(text.substr(slash_index + 1));
+  if (!first || !last || *first > *last || *last >= total_size.value_or(UINT64_MAX))
+    return std::nullopt;
+  return ContentRange{{*first, *last - *first + 1}, total_size};
+}
+
+// Returns how many bytes of `requested` exist. It must start where `stated` does.
+uint64_t CountExistingBytes(ByteRange requested, const ContentRange& stated) {
+  return stated.total_size ? std::min(requested.size, *stated.total_size - stated.range.offset)
+                           : stated.range.size;
+}
+
 }  // namespace
 
 ClientCall::ClientCall(std::shared_ptr<EventLoop> loop, ConnectionPool& pool,
@@ -45,7 +74,7 @@ void ClientCall::SendToCurrentUrl() {
 
 std::shared_ptr<ClientExchange> ClientCall::StartExchange(bool needs_new_connection) {
   auto exchange = std::make_shared<ClientExchange>(
-      pool_, endpoint_, request_, partial_response_ ? missing_range_ : request_.range,
+      pool_, endpoint_, request_, GetRequestedRange(),
       [this](ClientExchange& source) { HandleExchangeEvent(source); });
   was_resent_ |= exchange_ != nullptr;
   exchange->Start(needs_new_connection);
@@ -65,7 +94,45 @@ void ClientCall::HandleExchangeEvent(ClientExchange& exchange) {
     return;
   }
   if (!exchange.error().ok()) return Finish(exchange.error());
-  if (exchange.is_finished()) HandleResponse(exchange.TakeResponse());
+  if (const Status status = CheckContentRange(); !status.ok()) return Finish(status);
+  if (!exchange.is_finished()) return;
+  if (IsRangeIncomplete() && SavePartialResponse()) {
+    if (!partial_response_) {
+      return Finish(absl::OutOfRangeError(
+          fmt::format("the body exceeds {} bytes", request_.max_response_bytes)));
+    }
+    exchange_ = StartExchange(false);
+    return;
+  }
+  HandleResponse(exchange.TakeResponse());
+}
+
+std::optional<ByteRange> ClientCall::GetRequestedRange() const {
+  return partial_response_ ? missing_range_ : request_.range;
+}
+
+// A cache whose key omits the query can answer a continuation from another resource.
+Status ClientCall::CheckContentRange() const {
+  const std::optional<ByteRange> requested = GetRequestedRange();
+  const std::optional<ContentRange> stated = ParseContentRange(exchange_->parser());
+  if (!requested || !stated) return OkStatus();
+  if (stated->range.offset != requested->offset) {
+    return UnavailableError("the response starts at offset {}, expected {}", stated->range.offset,
+                            requested->offset);
+  }
+  if (partial_response_ && total_size_ && stated->total_size && total_size_ != stated->total_size) {
+    return UnavailableError("the rest of the body is from a resource of {} bytes, expected {}",
+                            *stated->total_size, *total_size_);
+  }
+  return OkStatus();
+}
+
+// RFC 9110 lets a server send less than the requested range.
+bool ClientCall::IsRangeIncomplete() const {
+  const std::optional<ByteRange> requested = GetRequestedRange();
+  const std::optional<ContentRange> stated = ParseContentRange(exchange_->parser());
+  return requested && stated && stated->range.size == exchange_->parser().GetBodyBytes() &&
+         stated->range.size < CountExistingBytes(*requested, *stated);
 }
 
 void ClientCall::RecordInput() {
@@ -184,16 +251,21 @@ bool ClientCall::SavePartialResponse() {
                    parser.response().headers.Get("Accept-Ranges") == "bytes");
   const std::optional<uint64_t> content_length = parser.content_length();
   if (!content_length || !accepts_ranges) return false;
+  const std::optional<ContentRange> stated = ParseContentRange(parser);
   HttpClientResponse response = exchange_->TakeResponse();
   if (response.pooled_body.buffer) response.body = response.TakeBody().view;
   const uint64_t size = response.body.size();
   if (partial_response_) {
     partial_response_->body += response.body;
   } else {
-    missing_range_.offset = is_range && request_.range ? request_.range->offset : 0;
+    missing_range_ = {is_range && request_.range ? request_.range->offset : 0, 0};
+    if (stated && request_.range)
+      missing_range_.size = CountExistingBytes(*request_.range, *stated);
+    total_size_ = !is_range ? content_length : stated ? stated->total_size : std::nullopt;
     partial_response_ = std::move(response);
   }
-  missing_range_ = {missing_range_.offset + size, *content_length - size};
+  missing_range_ = {missing_range_.offset + size,
+                    std::max(missing_range_.size, *content_length) - size};
   if (partial_response_->body.size() > request_.max_response_bytes) partial_response_.reset();
   return true;
 }

@@ -36,6 +36,9 @@ class ClientCall final : public HttpCall, public std::enable_shared_from_this<Cl
   void SendToCurrentUrl();
   std::shared_ptr<ClientExchange> StartExchange(bool needs_new_connection);
   void HandleExchangeEvent(ClientExchange& exchange);
+  std::optional<ByteRange> GetRequestedRange() const;  // Of `exchange_`.
+  Status CheckContentRange() const;
+  bool IsRangeIncomplete() const;
   void RecordInput();
   void HandleResponse(HttpClientResponse response);
   Status FollowRedirect(std::string_view location);
@@ -56,7 +59,8 @@ class ClientCall final : public HttpCall, public std::enable_shared_from_this<Cl
   std::shared_ptr<ClientExchange> exchange_;
   std::shared_ptr<ClientExchange> repeated_exchange_;
   std::optional<HttpClientResponse> partial_response_;
-  ByteRange missing_range_;  // Of `partial_response_`.
+  ByteRange missing_range_;             // Of `partial_response_`.
+  std::optional<uint64_t> total_size_;  // Of the resource of `partial_response_`.
   HttpProgress progress_;
   const MonotonicTime start_time_ = GetMonotonicTime();
   MonotonicTime activity_time_ = start_time_;  // Of the last byte sent or received.

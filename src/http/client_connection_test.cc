@@ -102,5 +102,34 @@ TEST_P(ClientConnectionTest, SuspendingClosesTheConnectionAndKeepsTheBytes) {
   EXPECT_EQ(result.get().value_or("error"), "abcdef");
 }
 
+std::string MakeRangeReply(std::string_view content_range, std::string_view body) {
+  return fmt::format(
+      "HTTP/1.1 206 Partial\r\nConnection: close\r\nContent-Range: bytes {}\r\n"
+      "Content-Length: {}\r\n\r\n{}",
+      content_range, body.size(), body);
+}
+
+TEST_P(ClientConnectionTest, RequestsTheRestOfAShortenedRange) {
+  auto result = StartRequest({.range = ByteRange{1, 100}});
+  AnswerNewConnection(MakeRangeReply("1-2/6", "bc"), "Range: bytes=1-100\r\n");
+  ASSERT_EQ(result.wait_for(100ms), std::future_status::timeout);
+  AnswerNewConnection(MakeRangeReply("3-4/6", "de"), "Range: bytes=3-5\r\n");
+  AnswerNewConnection(MakeRangeReply("5-5/6", "f"), "Range: bytes=5-5\r\n");
+  EXPECT_EQ(result.get().value_or("error"), "bcdef");
+}
+
+TEST_P(ClientConnectionTest, RefusesAnotherRange) {
+  auto result = StartRequest({.range = ByteRange{1, 2}});
+  AnswerNewConnection(MakeRangeReply("0-1/6", "ab"));
+  EXPECT_THAT(result.get(), HasError(StatusCode::kUnavailable, "offset 0, expected 1"));
+}
+
+TEST_P(ClientConnectionTest, RefusesAContinuationFromAnotherResource) {
+  auto result = StartRequest({.reconnect_delay = 1s});
+  const RawConnection stalled = AnswerNewConnection(kFirstPart);
+  AnswerNewConnection(MakeRangeReply("2-5/1000", "wxyz"), "Range: bytes=2-5\r\n");
+  EXPECT_THAT(result.get(), HasError(StatusCode::kUnavailable, "1000 bytes, expected 6"));
+}
+
 }  // namespace
 }  // namespace zenith
