@@ -14,7 +14,7 @@ By the code, nginx answers with 502, and passes its cache lock to another reques
 
 ## Fix
 
-None. The bug is open.
+See [a later fix](nginx-lock-fails-reads.md).
 
 ## Failed attempts
 
@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-Expected to fail: `test_reads_behind_nginx_fail_over_from_a_replica_that_closes_late` in tests/known_bugs/test_sites_bugs.py.
+`test_reads_behind_nginx_fail_over_from_a_replica_that_closes_late`.

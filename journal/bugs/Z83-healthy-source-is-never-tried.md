@@ -22,7 +22,7 @@ A worker cannot tell nginx's lock from a congested WAN, in which a bypass by eve
 example now ends a request after 8 s without a byte. Only the lock's holder gets that error. It repeats its blocked request to the other
 replica with `no-cache`, which skips the lock, and the stored response releases the other workers.
 
-A pack that needs longer than `--timeout` on a congested WAN is open: nginx sends the waiting workers nothing, as in an outage.
+A pack that needs longer than `--timeout` on a congested WAN needed [a later fix](nginx-lock-fails-reads.md): nginx sends the waiting workers nothing, as in an outage.
 
 ## Failed attempts
 
@@ -37,5 +37,3 @@ One more request per further proxy for an absent object. nginx abandons a downlo
 `RouteBackupTest.IsAskedOnceBeforeAnObjectCountsAsAbsent`, which replaces the opposite expectation, and
 `test_lookup_reaches_the_only_replica_of_five_that_answers`. For nginx, `test_a_stalled_replica_does_not_hold_the_cache_lock_of_nginx`
 and `RouteHedgeTest.BypassesACacheLockOnlyAfterItsOwnRequestHasFailed`.
-
-`test_reads_behind_nginx_wait_for_a_slow_download` in tests/known_bugs/test_sites_bugs.py shows the open case.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 
 #include "fetch/fetch_counters.h"
 #include "fetch/fetcher_options.h"
@@ -50,6 +51,10 @@ class RouteContext {
   }
   void ClearFailedRequest(int proxy) { failed_requests_.erase(proxy); }
 
+  // Call when a response of `proxy` has kLockProbeHeader.
+  void EnableLockProbes(int proxy) { lock_probe_proxies_.insert(proxy); }
+  bool AcceptsLockProbes(int proxy) const { return lock_probe_proxies_.contains(proxy); }
+
   // Call when a proxy reports progress of its upstream, or a source delivers after a delay.
   void RecordUpstreamProgress(MonotonicTime time) { upstream_progress_time_ = time; }
   MonotonicTime upstream_progress_time() const { return upstream_progress_time_; }
@@ -92,6 +97,7 @@ class RouteContext {
   std::mt19937_64 random_;
   const uint64_t worker_id_ = random_();
   std::map<int, TransferRequest> failed_requests_;  // By proxy.
+  std::set<int> lock_probe_proxies_;
   MonotonicTime upstream_progress_time_;
   MonotonicTime proxy_report_time_;
   MonotonicTime outage_start_time_;

@@ -31,6 +31,7 @@ void RoutePolicy::SetSuspended(bool is_suspended) {
   is_displaced_ = false;
   comparison_.reset();
   stall_time_.reset();
+  CancelLockProbes();
   for (const AttemptPointer& attempt : attempts_) {
     is_suspended ? attempt->call->Suspend() : attempt->call->Resume();
     attempt->start_time = now;
@@ -64,6 +65,7 @@ void RoutePolicy::PromoteToDemand() {
 
 void RoutePolicy::Stop() {
   next_round_time_.reset();
+  CancelLockProbes();
   while (!attempts_.empty()) RemoveAttempt(attempts_.front());
 }
 

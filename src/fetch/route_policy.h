@@ -22,6 +22,7 @@ struct RouteAttempt {
   bool is_speculative = false;  // As far as its proxy knows.
   bool is_hedged = false;       // Other routes were added because of this one.
   bool is_stalled = false;
+  bool is_lock_probe = false;  // It is in RoutePolicy::lock_probes_, and delivers nothing.
   bool is_verifying = false;
   bool has_ended = false;    // No further event may name this attempt.
   MonotonicTime start_time;  // Or when it was resumed, or when its long poll should end.
@@ -90,6 +91,13 @@ class RoutePolicy {
     MonotonicTime end_time;
   };
 
+  // Shows whether the replica of a request that a cache holds behind its lock works.
+  struct LockProbe {
+    AttemptPointer attempt;  // The latest.
+    MonotonicTime first_start_time;
+    bool has_succeeded = false;
+  };
+
   void StartRound();
   bool StartNextAttempt(std::span<const int> proxies, std::span<const int> replicas);
   void StartAttempt(Route route);
@@ -125,6 +133,11 @@ class RoutePolicy {
   bool DemoteIfSlower(Route other_route, double other_bytes_per_second);
   void EndComparison(Route slow_route, MonotonicTime now);
 
+  bool IsBehindCacheLock(const RouteAttempt& attempt) const;
+  void StartLockProbes(MonotonicTime now);
+  void HandleLockProbe(RouteAttempt& probe, const StatusOr<HttpClientResponse>& response);
+  void CancelLockProbes();
+
   MonotonicTime GetNewProgressTime(const RouteAttempt& attempt, MonotonicTime now) const;
   MonotonicTime GetProgressTime(MonotonicTime now) const;
   bool IsAttemptReceiving(MonotonicTime latest_start_time, MonotonicTime now) const;
@@ -138,6 +151,7 @@ class RoutePolicy {
   TransferRequest request_;
   RoutePlanner planner_{context_, request_};
   std::list<AttemptPointer> attempts_;  // In flight.
+  std::map<Route, LockProbe> lock_probes_;
   std::optional<Comparison> comparison_;
   // When this stalled transfer began to ask every primary proxy. Used only with backup proxies.
   std::optional<MonotonicTime> stall_time_;

@@ -35,6 +35,7 @@ void RoutePolicy::HandleTimer() {
     if (!attempt->is_hedged && !attempt->is_verifying) HedgeIfNeeded(*attempt, now);
   }
   HedgeAtUnaskedSources(now);
+  StartLockProbes(now);
   if (selector_.HasBackupProxies()) HedgeAtBackupProxyIfDue(now);
   if (comparison_ && now >= comparison_->end_time) EndComparison(comparison_->route, now);
 }

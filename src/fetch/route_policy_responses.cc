@@ -10,11 +10,15 @@ namespace {
 
 using namespace fetch_tuning;
 
-// True if `attempt` held nginx's cache lock until a timeout. Any other failure can reach all
+// True if `attempt` held nginx's cache lock until a late failure. Any other failure can reach all
 // waiting workers: Squid shares a response, and nginx passes its lock on after each immediate 502.
-bool HasTimedOutInNginx(const RouteAttempt& attempt, const HttpClientResponse& response) {
-  return response.status == 504 && attempt.is_stalled &&
-         attempt.cache_bypass == CacheBypass::kNone && !HasPassedCache(response.headers) &&
+// The configuration of 0.5.0 lacks kHeldLockHeader, so only its timeouts are known to be late.
+bool HasHeldNginxLock(const RouteAttempt& attempt, const HttpClientResponse& response) {
+  const bool is_late = response.headers.Contains(kHeldLockHeader)
+                           ? response.status >= 500
+                           : response.status == 504 && attempt.is_stalled;
+  return is_late && attempt.cache_bypass == CacheBypass::kNone &&
+         !HasPassedCache(response.headers) &&
          response.headers.Get("Server").value_or("").starts_with("nginx");
 }
 
@@ -36,6 +40,10 @@ void RoutePolicy::HandleProgressReport(RouteAttempt& attempt, const HttpHeaders&
 
 bool RoutePolicy::HandleResponse(const AttemptPointer& attempt,
                                  const StatusOr<HttpClientResponse>& response) {
+  if (attempt->is_lock_probe) {
+    HandleLockProbe(*attempt, response);
+    return false;
+  }
   if (!response.ok()) {
     HandleTransportError(attempt, response.status());
     return false;
@@ -44,6 +52,7 @@ bool RoutePolicy::HandleResponse(const AttemptPointer& attempt,
   if (route.proxy != kDirect) {
     selector_.ReportProxyResponse(route.proxy, context_.GetTime());
     selector_.ReportProxyKind(route.proxy, IsFromZenithProxy(response->headers));
+    if (response->headers.Contains(kLockProbeHeader)) context_.EnableLockProbes(route.proxy);
   }
   if (request_.IsAuxiliary()) return true;
   request_.has_seen_cache |= HasPassedCache(response->headers);
@@ -119,7 +128,7 @@ void RoutePolicy::HandleErrorResponse(const AttemptPointer& attempt,
   // Every other proxy would hold this long poll until its own timeout, while another replica may
   // already serve a newer revision.
   if (response.status == 504 && request_.server_wait > Duration(0)) return FailCallers(error);
-  if (HasTimedOutInNginx(*attempt, response)) BypassCacheLock(route);
+  if (HasHeldNginxLock(*attempt, response)) BypassCacheLock(route);
   // If every replica has returned 404, skip the remaining proxies.
   if (absl::IsNotFound(error) && request_.IsObject() &&
       std::ranges::includes(denying_replicas_, selector_.ListReplicasInUse())) {
@@ -139,11 +148,16 @@ void RoutePolicy::HandleErrorResponse(const AttemptPointer& attempt,
 void RoutePolicy::BypassCacheLock(Route failed_route) {
   const int proxy = failed_route.proxy;
   if (proxy == kDirect || !request_.IsObject()) return;
-  const auto blocked = std::ranges::find_if(attempts_, [&](const AttemptPointer& attempt) {
+  const auto is_blocked = [&](const AttemptPointer& attempt) {
     return attempt->route.proxy == proxy && attempt->is_stalled &&
            attempt->cache_bypass == CacheBypass::kNone &&
            !attempt->call->GetProgress().time_to_first_byte;
+  };
+  auto blocked = std::ranges::find_if(attempts_, [&](const AttemptPointer& attempt) {
+    const auto probe = lock_probes_.find(attempt->route);
+    return is_blocked(attempt) && probe != lock_probes_.end() && probe->second.has_succeeded;
   });
+  if (blocked == attempts_.end()) blocked = std::ranges::find_if(attempts_, is_blocked);
   Route route = failed_route;
   if (blocked != attempts_.end()) {
     route = (*blocked)->route;

@@ -700,5 +700,45 @@ TEST_F(RouteTimeoutTest, QueuedDemandIsSentToAResponsiveProxyBeforeItTimesOut) {
   EXPECT_EQ(RunUntilFailure([&] { RecordReportOfOtherTransfer(); }), 2 * kTimeout + 2 * kStallTime);
 }
 
+class RouteCacheLockTest : public RoutePolicyFixture {
+ protected:
+  RouteCacheLockTest() : RoutePolicyFixture({}, /*proxy_count=*/1) {
+    StartTransfer();
+    HttpClientResponse response{.status = 200};
+    response.headers.Add(kLockProbeHeader, "1");
+    Respond(0, response);
+    StartTransfer();
+  }
+
+  void AnswerProbes(int replica) {
+    for (size_t index = 0; index < attempts_.size(); ++index) {
+      const RouteAttempt& attempt = *attempts_[index];
+      if (attempt.is_lock_probe && !attempt.has_ended && attempt.route.replica == replica)
+        Respond(index, 200);
+    }
+  }
+};
+
+TEST_F(RouteCacheLockTest, UnansweredProbesDoNotPostponeTheTimeout) {
+  EXPECT_EQ(RunUntilFailure(), kTimeout);
+}
+
+TEST_F(RouteCacheLockTest, AnsweredProbesPostponeTheTimeoutForALimitedTimeWithoutABypass) {
+  const Duration wait_time = RunUntilFailure([&] { AnswerProbes(0); });
+  EXPECT_GT(wait_time, fetch_tuning::kMaxCacheLockTime);
+  EXPECT_LT(wait_time, fetch_tuning::kMaxCacheLockTime + 2 * kTimeout);
+  for (size_t index = 0; index < attempts_.size(); ++index)
+    EXPECT_FALSE(GetCall(index).request.headers.Contains("Cache-Control"));
+}
+
+TEST_F(RouteCacheLockTest, TheHolderOfTheLockBypassesItAfterALateFailure) {
+  AdvanceTime(3 * kStallTime, [&] { AnswerProbes(1); });
+  HttpClientResponse response = MakeNginxResponse(502);
+  response.headers.Add(kHeldLockHeader, "1");
+  Respond(0, response);
+  EXPECT_EQ(attempts_.back()->route, (Route{0, 1}));
+  EXPECT_EQ(attempts_.back()->cache_bypass, CacheBypass::kRevalidate);
+}
+
 }  // namespace
 }  // namespace zenith

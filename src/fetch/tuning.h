@@ -22,6 +22,9 @@ inline constexpr Duration kOutageLifetime = 60s;
 // Failed requests whose bytes count as progress. A source that always fails after some bytes would
 // otherwise postpone the timeout forever.
 inline constexpr size_t kMaxFailedProgressCount = 4;
+// For this long, a replica's answers to lock probes count as progress of a request that a cache
+// holds behind another worker's download.
+inline constexpr Duration kMaxCacheLockTime = 5min;
 // Of probes and hints, for which no reader waits.
 inline constexpr std::chrono::seconds kProbeTimeout = 5s;
 

@@ -24,6 +24,13 @@ inline constexpr std::string_view kUpstreamRateHeader = "Zenith-Upstream-Rate";
 // In the response to a miss: the base URL of the upstream that has delivered the object.
 inline constexpr std::string_view kUpstreamHeader = "Zenith-Upstream";
 
+// In a response: this cache holds requests behind a lock without sending a byte, as nginx does. In
+// a HEAD request for an object: answer it from the named replica, past that lock.
+inline constexpr std::string_view kLockProbeHeader = "Zenith-Lock-Probe";
+
+// In an error response of that cache: this request has held the lock for at least a second.
+inline constexpr std::string_view kHeldLockHeader = "Zenith-Held-Lock";
+
 // What a client that requests a range expects the proxy to hold afterwards.
 enum class PackNeed {
   kUnstated,  // Mounts and `zenith prefetch` up to 0.4.0, which expect the whole pack.

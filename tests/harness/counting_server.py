@@ -24,8 +24,9 @@ class CountingServer(contextlib.AbstractContextManager):
             def do_GET(self):
                 path = urllib.parse.urlsplit(self.path).path
                 with lock:
-                    server.request_counts[path] += 1
-                    server.request_targets.add(self.path)
+                    if self.command == "GET":
+                        server.request_counts[path] += 1
+                        server.request_targets.add(self.path)
                 if not (directory / path[1:]).is_file():
                     return self.send_error(404)
                 body = (directory / path[1:]).read_bytes()
@@ -34,7 +35,7 @@ class CountingServer(contextlib.AbstractContextManager):
                 if is_object and server.closes_object_requests:
                     self.close_connection = True
                     return
-                if path in server.paths_to_corrupt_once:
+                if self.command == "GET" and path in server.paths_to_corrupt_once:
                     server.paths_to_corrupt_once.discard(path)
                     body = bytes(len(body))
                 self.send_response(200)
@@ -42,7 +43,10 @@ class CountingServer(contextlib.AbstractContextManager):
                 self.send_header("Cache-Control", f"public, max-age={max_age}")
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()
-                self.wfile.write(body)
+                if self.command == "GET":
+                    self.wfile.write(body)
+
+            do_HEAD = do_GET
 
             def log_message(self, *arguments):
                 pass

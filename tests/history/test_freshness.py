@@ -1,5 +1,6 @@
 """The freshness bound (manifest lifetime plus sync interval) without long polling."""
 
+import contextlib
 import re
 import signal
 import time
@@ -155,6 +156,31 @@ def test_frozen_cache_of_a_static_server_is_bypassed(cluster, start_relay):
         mount = cluster.start_mount(sources=[static_server], proxies=[caching_proxy])
         wait_until(lambda: cache.hit_count > 0)
         mount.wait_for_revision(cluster.publish({"file": "new"}, "release")["revision"])
+
+
+@pytest.fixture
+def short_lifetime_cluster(tmp_path):
+    with contextlib.closing(Cluster(tmp_path / "cluster", "--lifetime", "1s")) as cluster:
+        cluster.start_origin()
+        yield cluster
+
+
+@pytest.mark.real_time
+def test_frozen_cache_of_a_static_server_without_timestamps_is_bypassed(
+        short_lifetime_cluster, start_relay):
+    cluster = short_lifetime_cluster
+
+    def hide_timestamp(exchange):
+        exchange.target = exchange.target.replace("/timestamp", "/absent")
+
+    with CountingServer(cluster.origin.directory) as static_server:
+        relay = start_relay(static_server)
+        relay.request_filters.append(hide_timestamp)
+        ManifestCache(relay, get_time=lambda: 0)
+        mount = cluster.start_mount(sources=[static_server], proxies=[relay])
+        wait_until(lambda: static_server.request_counts["/manifest"] >= 5, "the fourth bypass")
+        revision = cluster.publish({"file": "new"}, "release")["revision"]
+        wait_until(lambda: mount.get_revision() == revision, "the adoption", timeout=3)
 
 
 @pytest.mark.real_time

@@ -16,7 +16,6 @@ constexpr std::chrono::milliseconds kMinPollInterval{250};
 // Polling every third of a lifetime leaves two thirds for fetching the new catalogs, which may need
 // hedged requests.
 constexpr int kPollsPerLifetime = 3;
-constexpr int kMaxBypassDoublings = 4;
 
 }  // namespace
 
@@ -83,21 +82,14 @@ bool ManifestPoller::IsTimestampOverdue() const {
 }
 
 // A cache whose clock was set back takes its copy for new, and only the timestamp reveals that. An
-// outage of the origin looks the same, so the bypasses become rarer.
+// outage of the origin looks the same, so there is at most one bypass per lifetime.
 bool ManifestPoller::IsBypassDue(int replica) {
   const Duration lifetime = GetLifetime();
-  const bool is_overdue = IsTimestampOverdue();
-  const MutexLock lock(mutex_);
-  if (!is_overdue) {
-    bypasses_.erase(replica);
-    return false;
-  }
-  auto& [count, last_time] = bypasses_[replica];
+  if (!IsTimestampOverdue()) return false;
   const MonotonicTime now = GetMonotonicTime();
-  if (count > 0 && now - last_time < lifetime * (1 << std::min(count - 1, kMaxBypassDoublings)))
-    return false;
-  ++count;
-  last_time = now;
+  const MutexLock lock(mutex_);
+  if (now < next_bypass_times_[replica]) return false;
+  next_bypass_times_[replica] = now + lifetime;
   return true;
 }
 

@@ -70,9 +70,7 @@ class ManifestPoller {
   std::map<int, std::shared_ptr<ScheduledPoll>> scheduled_polls_
       ABSL_GUARDED_BY(mutex_);                                                 // By replica.
   std::map<int, MonotonicTime> next_timestamp_times_ ABSL_GUARDED_BY(mutex_);  // By replica.
-  // By replica: the cache bypasses since the origin's timestamp stopped advancing, and the last
-  // one.
-  std::map<int, std::pair<int, MonotonicTime>> bypasses_ ABSL_GUARDED_BY(mutex_);
+  std::map<int, MonotonicTime> next_bypass_times_ ABSL_GUARDED_BY(mutex_);     // By replica.
   std::atomic<Duration> watched_lifetime_{};  // When the watch last started a poll.
   // Separate from the fetcher, which would demote a replica that lacks the timestamp file. Created
   // on demand, under `mutex_`.
