@@ -110,9 +110,13 @@ def test_a_corrupt_range_stays_with_the_intact_ones_until_the_pack_arrives(clust
     wan.rewrite = lambda path, status, body: (status, body.replace(marker, marker[::-1]))
     proxy = start_proxy_and_push(cluster, wan)
     wait_until(lambda: list_copies(proxy.directory, marker[::-1]), "the corrupt range on disk")
-    mount = cluster.start_mount("--no-prefetch", "--no-trace-reports", sources=[wan])
+    first, mount = (
+        cluster.start_mount("--no-prefetch", "--no-trace-reports", timeout, sources=[wan])
+        for timeout in ("--timeout=4s", "--timeout=1m"))
+    (mount.path / "app/v1/lib/1").stat()
     with pytest.raises(OSError):
-        (mount.path / "app/v1/lib/5").read_bytes()
+        (first.path / "app/v1/lib/5").read_bytes()
+    assert proxy.get_metric(REJECTED_PACKS) > 0
     cluster.origin.stop()
     assert (mount.path / "app/v1/lib/1").read_bytes() == CONTENTS["lib/1"]
 

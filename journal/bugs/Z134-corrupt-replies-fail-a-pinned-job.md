@@ -21,13 +21,17 @@ Only the denial of an object by every source is permanent. The same classificati
 ## Failed attempts
 
 None. Letting the fetch itself continue until its timeout was rejected on paper: replicas and `zenith check` rely on `kDataLoss`, and each further
-round bypasses the site's caches. So a read of the live tree still fails after two rounds, which the manual now says.
+round bypasses the site's caches.
+
+At first, a read of the live tree still failed after two rounds. The mount now repeats it too, for up to 20 s. All reads share that time, or a program
+would wait twice that long for each corrupt file.
 
 ## Cost
 
-If every source has a corrupt copy for good, a pinned job gets its `EIO` after ten minutes, and repeats the download until then.
+If every source has a corrupt copy for good, a pinned job gets its `EIO` after ten minutes, and a first read of the live tree after about 20 s.
+The pause between repetitions is a quarter of the time waited, so a pinned job makes about 25, where it made one per second. It also resumes that late.
 
 ## Tests
 
-`test_pinned_job_outlasts_corrupt_replies` in tests/history/test_corrupt_replies.py corrupts a fixed number of replies, of catalogs or blocks, with
-and without a proxy. All four cases fail with 0.4.0.
+`test_read_outlasts_corrupt_replies` in tests/history/test_corrupt_replies.py corrupts a fixed number of replies, of catalogs or blocks, with
+and without a proxy. The pinned cases fail with 0.4.0, and the others with 0.5.0.

@@ -162,6 +162,7 @@ class ClientImpl final : public Client {
     });
   }
   Status SyncCache() override { return disk_->SyncAllEntries(); }
+  Duration GetFetchTimeout() const override { return options_.fetch.timeout; }
   Duration GetPinnedRetryTime() const override {
     const FetcherOptions& fetch = options_.fetch;
     return fetch.pinned_timeout > fetch.timeout ? fetch.pinned_timeout : Duration::zero();

@@ -132,6 +132,8 @@ class Client {
 
   // How long the reads of a pinned job are repeated while no source answers.
   virtual Duration GetPinnedRetryTime() const = 0;
+  // How long a read of the live tree may wait without progress.
+  virtual Duration GetFetchTimeout() const { return Duration::zero(); }
 
   // Returns what plans prefetches, or null if they are disabled.
   virtual AccessObserver* GetAccessObserver() = 0;

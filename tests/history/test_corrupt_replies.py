@@ -1,4 +1,4 @@
-"""A pinned job outlasts a period in which every reply is corrupt."""
+"""A read outlasts a period in which every reply is corrupt."""
 
 import pytest
 
@@ -12,7 +12,9 @@ CORRUPT_REPLY_COUNT = 10
 
 @pytest.mark.parametrize("uses_proxy", [False, True])
 @pytest.mark.parametrize("is_catalog_cached", [False, True])
-def test_pinned_job_outlasts_corrupt_replies(cluster, start_relay, uses_proxy, is_catalog_cached):
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_read_outlasts_corrupt_replies(cluster, start_relay, uses_proxy, is_catalog_cached,
+                                       is_pinned):
     origin = cluster.start_origin()
     # The other files give the directory a catalog of its own.
     cluster.publish({"data": "content", **generate_files(seed=1, file_count=2000, file_size=10)},
@@ -31,5 +33,8 @@ def test_pinned_job_outlasts_corrupt_replies(cluster, start_relay, uses_proxy, i
             corrupt_replies.append(exchange)
 
     relay.reply_filters.append(corrupt_reply)
-    assert run_zenith("run", mount.path, "--", "cat", path).stdout == "content"
+    if is_pinned:
+        assert run_zenith("run", mount.path, "--", "cat", path).stdout == "content"
+    else:
+        assert path.read_text() == "content"
     assert len(corrupt_replies) >= CORRUPT_REPLY_COUNT

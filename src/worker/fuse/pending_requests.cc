@@ -180,21 +180,40 @@ void PendingRequests::HandleResult(const PendingPtr& pending, const Status& resu
   }
   if (result.ok()) return ReleaseRequest(pending);
   const RequestContext& call = pending->call;
-  if (GetMonotonicTime() - pending->start_time < client_.GetPinnedRetryTime() &&
+  const MonotonicTime now = GetMonotonicTime();
+  const Duration wait_time = now - pending->start_time;
+  const bool is_corrupt = absl::IsDataLoss(result) && call.loads().HasTransientFailure();
+  const bool is_pinned_retry =
+      wait_time < client_.GetPinnedRetryTime() &&
       (call.is_retry_allowed() ||
        (call.loads().HasTransientFailure() &&
-        (pending->is_pinned || handler_.IsPinnedRequest(pending->request))))) {
-    pending->is_pinned = true;
+        (pending->is_pinned || handler_.IsPinnedRequest(pending->request))));
+  const bool is_live_retry =
+      is_corrupt && RecordCorruption(now) && handler_.GetJobPath(pending->request);
+  if (is_pinned_retry || is_live_retry) {
+    pending->is_pinned |= is_pinned_retry;
     // A revision that no source has is no fault of the mount, and any user can wait for one.
     const bool is_absent = call.is_retry_allowed() && absl::IsNotFound(result);
     if (!is_absent) client_.ReportStall(/*has_failed=*/true);
     const MutexLock lock(mutex_);
     pending->is_absent = is_absent;
     pending->state = State::kFailed;
+    // Unlike in an outage, each repetition downloads the object past the site's caches.
+    if (is_corrupt) pending->retry_time = std::max(pending->retry_time, now + wait_time / 4);
     return;
   }
   handler_.FailRequest(pending->request, result);
   ReleaseRequest(pending);
+}
+
+// A link can recover, and a replica repairs its copy. But the kernel repeats a failed read, and a
+// program tries further files, so all reads share one timeout until the corruption has ceased.
+bool PendingRequests::RecordCorruption(MonotonicTime now) {
+  const MutexLock lock(mutex_);
+  if (now >= corruption_expiry_time_) corruption_start_time_ = now;
+  corruption_expiry_time_ = now + fuse_tuning::kCorruptionLifetime;
+  return now - corruption_start_time_ <
+         std::min(client_.GetFetchTimeout(), fuse_tuning::kMaxCorruptionRetryTime);
 }
 
 void PendingRequests::ResumeRequest(const PendingPtr& pending) {
@@ -278,10 +297,12 @@ void PendingRequests::InspectRequest(const PendingPtr& pending, bool is_killed) 
   if (now - pending->start_time >= fuse_tuning::kUrgentWaitTime &&
       handler_.IsUrgentRequest(pending->request))
     pending->call.loads().Interrupt();
-  if (now - pending->retry_time < fuse_tuning::kRetryInterval ||
-      !ChangeState(*pending, kFailed, kWaiting))
-    return;
-  pending->retry_time = now;
+  {
+    const MutexLock lock(mutex_);
+    if (pending->state != kFailed || now < pending->retry_time) return;
+    pending->state = kWaiting;
+    pending->retry_time = now + fuse_tuning::kRetryInterval;
+  }
   pending->call.ResetLoads();
   ResumeRequest(pending);
 }

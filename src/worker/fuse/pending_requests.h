@@ -13,6 +13,7 @@
 #include "worker/fuse/job_ledger.h"
 #include "worker/fuse/request_context.h"
 #include "worker/fuse/request_journal.h"
+#include "worker/fuse/tuning.h"
 #include "worker/fuse/user_backlog.h"
 
 namespace zenith {
@@ -64,7 +65,7 @@ class PendingRequests {
     kQueued,    // In its UserBacklog, before its first attempt.
     kWaiting,   // For its continuation.
     kRunning,   // Exactly one thread may use the request.
-    kFailed,    // It is pinned, and the monitor will repeat it.
+    kFailed,    // It is pinned or has had corrupt replies. The monitor will repeat it.
     kCancelled  // It is answered, but its continuation has yet to run.
   };
 
@@ -74,9 +75,10 @@ class PendingRequests {
     RequestContext call;
     std::function<void()> on_done;
     MonotonicTime start_time = GetMonotonicTime();
-    MonotonicTime retry_time = start_time;  // Used by the monitor only.
-    State state = State::kRunning;          // Guarded by mutex_.
-    uint64_t watch_id = 0;                  // See JobWatches.
+    // The earliest time of a repetition. Guarded by mutex_.
+    MonotonicTime retry_time = start_time + fuse_tuning::kRetryInterval;
+    State state = State::kRunning;  // Guarded by mutex_.
+    uint64_t watch_id = 0;          // See JobWatches.
     bool is_pinned = false;
     bool is_absent = false;  // It last failed with kNotFound. Guarded by mutex_.
   };
@@ -98,6 +100,8 @@ class PendingRequests {
   // These two take a running request.
   void HandleResult(const PendingPtr& pending, const Status& result);
   void ReleaseRequest(const PendingPtr& pending);
+  // Records a failure after corrupt replies. Returns true if a read of the live tree is repeated.
+  bool RecordCorruption(MonotonicTime now);
   // These three take a waiting or cancelled request whose waits have ended.
   void ResumeRequest(const PendingPtr& pending);
   void SubmitAttempt(const PendingPtr& pending) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -121,6 +125,8 @@ class PendingRequests {
   std::atomic<size_t> request_count_ = 0;          // The size of `requests_`.
   size_t read_count_ ABSL_GUARDED_BY(mutex_) = 0;  // The READs among `requests_`.
   absl::flat_hash_map<uint32_t, UserBacklog> backlogs_ ABSL_GUARDED_BY(mutex_);  // By user ID.
+  MonotonicTime corruption_start_time_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime corruption_expiry_time_ ABSL_GUARDED_BY(mutex_);
   bool is_monitor_idle_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   TaskPool pool_;

@@ -32,6 +32,10 @@ inline constexpr int kMaxInvalidationTasks = 2;
 inline constexpr Duration kMonitorInterval = 200ms;
 // Between the attempts of a pinned job's request during an outage.
 inline constexpr Duration kRetryInterval = 1s;
+// After corrupt replies, reads of the live tree are repeated for this long, or for a shorter
+// --timeout. Then they fail at once, until no read has failed that way for kCorruptionLifetime.
+inline constexpr Duration kMaxCorruptionRetryTime = 20s;
+inline constexpr Duration kCorruptionLifetime = 1min;
 // After this time, a job that is being pinned gets a provisional reply instead of waiting on.
 inline constexpr Duration kUrgentWaitTime = 2s;
 // A request that has waited this long is reported to the health check.
