@@ -11,7 +11,7 @@ compared each with its earlier version. A test may assert only what holds under 
 | Checkpoints and the preloader | That a single block's checkpoint has no page of another block | A new `CheckpointsTest`. If a range starts at a shared page, that page can be the whole checkpoint. Its read needs the block, so the bound on waste holds. |
 | The three repeated jobs of the trace tests | That one report reaches every proxy | `FetcherTest` checks that. The repetition stays, because a proxy that pauses for 100 ms is rightly skipped. |
 | The lower bounds on preloading | Everything, once the link counts as slow: a build whose link is always slow passed all 23 tests | A throttled replay must load something, and unit tests check when a link is slow. No larger bound holds: that build preloaded 0.15 to 118 MiB. |
-| The blamed proxy | That no other source is demoted meanwhile | Unchanged. A paused source is rightly demoted, and `RouteDemotionTest` asserts the exact set with a simulated clock. |
+| The blamed proxy | That no other source is demoted meanwhile | Restored, as a test of real time: it has its own cores and no injected stalls. A paused source is rightly demoted, and `RouteDemotionTest` asserts the exact set with a simulated clock. |
 | The storm of `bench/run verify` | A single repeated pack: it limits only the total, to 1.25 times | Unchanged, see below |
 
 An exact check of that storm was built: the proxy may receive only the bytes of its distinct requests. Both were equal in six of six runs at a load of 200.

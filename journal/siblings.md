@@ -55,5 +55,3 @@ connections on the lossy link: the mounts sent 72 to 117 hedges.
 - An idle proxy sends ten requests a second to each sibling.
 - Shared packs take twice the disk space.
 - While a proxy is down, its packs have one copy. A third proxy makes none, because a rolling restart would copy a third of the cache at each step.
-- If a replica dies for good just after a purge, an emptied proxy and its siblings disagree about it, and the emptied one takes nothing from them.
-  Its status shows that. Deleting `purge-inventories-lagging` in their caches, while they are stopped, ends it.

@@ -218,3 +218,22 @@ def test_lookup_reaches_the_only_replica_of_five_that_answers(cluster):
             replica.send_signal(signal.SIGSTOP)
         os.stat(mount.path / "app/lib/77")
         assert mount.get_status()["io_errors"] == 0
+
+
+@pytest.mark.parametrize("prefix", [[], ["unshare", "--mount"]], ids=["host", "service"])
+def test_mounted_revision_does_not_pin_readers_of_the_live_tree(cluster, tmp_path, prefix):
+    cluster.start_origin()
+    revision = cluster.publish({"data": os.urandom(100_000)}, "/app")["revision"]
+    mount = cluster.start_mount("--no-prefetch")
+    (mount.path / "app/data").stat()
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    subprocess.run(["mount", "--bind", mount.path / f".zenith/revisions/{revision}", volume],
+                   check=True)
+    try:
+        cluster.origin.stop()
+        result = subprocess.run([*prefix, "cat", mount.path / "app/data"], capture_output=True,
+                                text=True, timeout=TIMEOUT_SECONDS)
+        assert "Input/output error" in result.stderr
+    finally:
+        subprocess.run(["umount", volume], check=True)

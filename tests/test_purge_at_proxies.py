@@ -194,6 +194,19 @@ def test_emptied_proxy_fills_from_its_sibling_after_an_earlier_purge(cluster):
     wait_until(lambda: list_copies(proxies[1].directory, LATER_CONTENT[:64]), "the copy")
 
 
+def test_emptied_proxy_copies_from_its_sibling_after_a_lagging_mirror_has_died(cluster, site):
+    proxies = link_siblings([site.start_proxy() for _ in range(2)])
+    site.purge()
+    site.mirror.stop()
+    empty_proxy(proxies[1])
+    wait_until(lambda: any(item.get("purge_revision")
+                           for item in get_status(proxies[1])["upstreams"]), "the purge")
+    pack_url = f"{site.proxy_relay.url}/{publish_later_pack(cluster)}"
+    share_pack(proxies[:1], pack_url, LATER_CONTENT[:64])
+    wait_until(lambda: list_copies(proxies[1].directory, LATER_CONTENT[:64]), "the copy")
+    wait_until(lambda: "error" not in get_status(proxies[1])["siblings"][0], "the sibling's use")
+
+
 def test_emptied_proxy_purges_a_repository_that_only_its_sibling_was_asked_for(cluster, tmp_path):
     origin, _, pack = publish_secret(cluster, tmp_path)
     with serve_directory(origin.directory.parent) as url:

@@ -81,6 +81,7 @@ def test_dropped_connections_are_replaced(cluster, origin, start_relay, hop):
         assert_files_match(mount.path / "release", FILES)
 
 
+@pytest.mark.real_time  # A source that pauses is rightly demoted too.
 def test_a_proxy_that_serves_no_objects_is_blamed_and_later_restored(cluster, origin, start_relay):
     replicas = [start_relay(origin), start_relay(origin)]
     proxies = [start_relay(cluster.start_proxy(allowed=replicas)) for _ in range(2)]
@@ -93,10 +94,7 @@ def test_a_proxy_that_serves_no_objects_is_blamed_and_later_restored(cluster, or
         return list_unhealthy_sources(mount)
 
     with apply_link_fault("half_dead_server", "", proxies[:1], random.Random(1), []):
-        # A server that pauses is rightly demoted too, but recovers. RouteDemotionTest checks that a
-        # stalled proxy demotes no other source.
-        wait_until(lambda: read_and_list_unhealthy() == [proxies[0].url],
-                   "only that proxy's demotion")
+        assert wait_until(read_and_list_unhealthy, "an unhealthy source") == [proxies[0].url]
         assert_files_match(mount.path / "release", FILES)
     wait_until(lambda: not read_and_list_unhealthy(), "the proxy to be healthy again")
 

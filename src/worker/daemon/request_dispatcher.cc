@@ -123,7 +123,7 @@ bool RequestDispatcher::IsPinnedRequest(const Request& request) {
       (IsAnonymousRequest(request.header()) || context_.table().HasLookups(node.revision_id)))
     return true;
   // The trees share the inode of an unchanged file, so the requester's mounts decide.
-  return pinned_trees_.HasMountedTree(request, /*number=*/std::nullopt);
+  return pinned_trees_.IsSenderPinned(request);
 }
 
 std::optional<std::string> RequestDispatcher::GetJobPath(const Request& request) {

@@ -4,11 +4,18 @@
 
 #include <cerrno>
 
-#include "pin/mount_info.h"
 #include "worker/fuse/thread_inspection.h"
 #include "worker/vfs/covered_files.h"
+#include "worker/vfs/pinned_callers.h"
 
 namespace zenith {
+namespace {
+
+MountTable ReadSenderMounts(const Request& request) {
+  return ParseMountTable(ReadProcessFile(request.header().pid, "mountinfo"));
+}
+
+}  // namespace
 
 bool IsPinningRequest(const Request& request) {
   const uint32_t opcode = request.header().opcode;
@@ -65,7 +72,7 @@ Status PinnedTrees::HandleFailedAttempt(const Request& request, const Node& node
   const uint64_t number = node.revision.number;
   // The mounts of a sender outside the daemon's PID namespace are unknown.
   const bool is_job = request.header().pid == 0 ? expected_numbers_.Contains(number)
-                                                : HasMountedTree(request, number);
+                                                : HasMountedTree(ReadSenderMounts(request), number);
   if (!absl::IsNotFound(status)) {
     if (is_job) call.AllowRetry();
     return status;
@@ -112,15 +119,24 @@ bool PinnedTrees::TryRefuseHiddenSymlink(const Request& request, const Node& dir
   return true;
 }
 
-bool PinnedTrees::HasMountedTree(const Request& request, std::optional<uint64_t> number) const {
+bool PinnedTrees::IsSenderPinned(const Request& request) const {
+  const MountTable table = ReadSenderMounts(request);
+  const auto shows_live_tree = [&](const MountInfo& mount) {
+    return mount.device_number == device_number_ && !GetRelativePath(mount.root, "/.zenith") &&
+           FindTopMount(table, mount.mount_point) == &mount;
+  };
+  return HasMountedTree(table, /*number=*/std::nullopt) &&
+         (std::ranges::none_of(table, shows_live_tree) ||
+          MayBePinned(request.header().pid, device_number_));
+}
+
+bool PinnedTrees::HasMountedTree(const MountTable& table, std::optional<uint64_t> number) const {
   const std::string prefix =
       number ? fmt::format("{}/{}/", kRevisionsRoot, *number) : fmt::format("{}/", kRevisionsRoot);
-  return std::ranges::any_of(ParseMountTable(ReadProcessFile(request.header().pid, "mountinfo")),
-                             [&](const MountInfo& mount) {
-                               return mount.device_number == device_number_ &&
-                                      mount.root != kRevisionsRoot &&
-                                      (mount.root + "/").starts_with(prefix);
-                             });
+  return std::ranges::any_of(table, [&](const MountInfo& mount) {
+    return mount.device_number == device_number_ && mount.root != kRevisionsRoot &&
+           (mount.root + "/").starts_with(prefix);
+  });
 }
 
 bool PinnedTrees::MayReplyProvisionally(const Request& request, const Node& node,

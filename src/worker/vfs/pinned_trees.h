@@ -7,6 +7,7 @@
 #pragma once
 
 #include "base/lru_cache.h"
+#include "pin/mount_info.h"
 #include "worker/vfs/inode_limit.h"
 #include "worker/vfs/mount_context.h"
 
@@ -44,11 +45,14 @@ class PinnedTrees {
   // Fails a request for such a `directory`, whose path has led to `entry`.
   bool TryRefuseHiddenSymlink(const Request& request, const Node& directory, const EntryPtr& entry);
 
-  // True if the sender of `request` has mounted the tree of revision `number`, or any pinned tree
-  // if `number` is nullopt. Reads /proc.
-  bool HasMountedTree(const Request& request, std::optional<uint64_t> number) const;
+  // True if the sender of `request` reads through a pinned tree, as far as its mounts tell. One
+  // that also has the live tree, such as a host with the volumes of its pods, must be a job. Reads
+  // /proc.
+  bool IsSenderPinned(const Request& request) const;
 
  private:
+  // True if `table` has a mount of the tree of revision `number`, or of any if that is nullopt.
+  bool HasMountedTree(const MountTable& table, std::optional<uint64_t> number) const;
   bool MayReplyProvisionally(const Request& request, const Node& node, const RequestContext& call,
                              const Status& status) const;
   // Answers with the directory that the live tree has at the same path, which the kernel may not
