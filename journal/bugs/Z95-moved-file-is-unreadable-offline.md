@@ -17,8 +17,8 @@ Only an earlier revision names the cached blocks, and the revision log kept the 
 The renewal of catalogs compares the old entries with the new ones anyway. If it finds a moved file with cached content, the log keeps the
 old revision in a range of slots of its own.
 
-That range has 256 slots too, so the bug remains for a file that stays cached, and is never read from its new blocks, while 256 further
-publishes move cached files or replace over 4 MiB of cached catalogs.
+That range has 256 slots too. While more than 192 are in use, the mount fetches the cached ranges of the oldest records' moved files from
+their new blocks, so that replacing those records loses nothing. Fetching at every move would make each repack cost every worker a download.
 
 ## Failed attempts
 
@@ -30,4 +30,4 @@ Up to 256 more records of about 1.5 KB.
 
 ## Tests
 
-`test_cached_file_is_readable_offline_256_revisions_after_a_repack`.
+`test_cached_file_is_readable_offline_256_revisions_after_a_repack`, `test_cached_file_is_readable_offline_after_hundreds_of_moves_of_other_files`.

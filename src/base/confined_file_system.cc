@@ -146,9 +146,12 @@ class ConfinedFileSystem final : public FileSystem {
     return result == 0 ? OkStatus() : PathError("replace", to);
   }
 
+  // Also removes an empty directory.
   Status RemoveFile(const std::string& path) override {
     ZENITH_ASSIGN_OR_RETURN(const Location location, LocateEntry(path));
-    const int result = unlinkat(location.parent.get(), location.name.c_str(), 0);
+    int result = unlinkat(location.parent.get(), location.name.c_str(), 0);
+    if (result != 0 && errno == EISDIR)
+      result = unlinkat(location.parent.get(), location.name.c_str(), AT_REMOVEDIR);
     return result == 0 ? OkStatus() : PathError("remove", path);
   }
 

@@ -15,8 +15,6 @@ namespace zenith {
 namespace {
 
 constexpr uint64_t kDecodedSizeFactor = 5;  // See CatalogCache.
-// Each purge of a pack that an earlier purge has written adds one step.
-constexpr int kMaxRelocationStepCount = 1024;
 constexpr char kInventoryDirectory[] = "inventory";
 constexpr char kContentDirectory[] = "content";
 constexpr size_t kPrefixesPerLink = kMaxSymlinkTargetBytes / (2 * sizeof(HashPrefix));
@@ -113,11 +111,14 @@ StatusOr<bool> IsPackPurged(const TreeReader& reader, const Manifest& manifest, 
 }
 
 StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manifest, Extent extent) {
-  for (int step = 0; step < kMaxRelocationStepCount && extent.block; ++step) {
+  // Each purge of a pack that an earlier purge has written adds one step. The list has no more
+  // steps than entries, unless it has a cycle.
+  std::set<BlockRef> visited_blocks;
+  while (extent.block) {
     const BlockRef old_block = *extent.block;
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr pack,
                             FindDirectory(reader, manifest, old_block.pack.hash.ToHex()));
-    if (pack == nullptr) break;
+    if (pack == nullptr || !visited_blocks.insert(old_block).second) break;
     const std::string prefix = GetNamePrefix(old_block);
     ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*pack, 0, [&](const Entry& entry) {
       if (!entry.name.starts_with(prefix)) return entry.name < prefix;

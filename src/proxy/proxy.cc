@@ -351,6 +351,7 @@ class SiteProxy final : public Proxy {
 }  // namespace
 
 StatusOr<std::unique_ptr<Proxy>> Proxy::Start(const ProxyOptions& options) {
+  RaiseFileDescriptorLimit();  // For the segments of the cache.
   ZENITH_ASSIGN_OR_RETURN(auto cache, DiskCache::Open({.directory = options.cache_directory,
                                                        .max_bytes = options.cache_bytes,
                                                        .max_entries = 14'000'000,

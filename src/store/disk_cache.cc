@@ -189,7 +189,7 @@ class SegmentedCache final : public DiskCache {
   Status StoreEntries(std::span<const CacheEntry> entries, CacheWriteMode mode)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_) {
     log_.LoadChanges();
-    const uint64_t max_write_bytes = log_.GetMaxSegmentBytes();
+    const uint64_t max_write_bytes = log_.GetMaxAppendBytes();
     const bool is_direct = mode == CacheWriteMode::kDirect && options_.allows_direct_writes;
     CacheAppend append{.is_direct = is_direct};
     absl::flat_hash_set<CacheKey> new_keys;
@@ -229,7 +229,7 @@ class SegmentedCache final : public DiskCache {
   }
 
   const DiskCacheOptions options_;
-  DiskCacheIndex index_;
+  DiskCacheIndex index_{options_.max_entries};
   // The calls of EraseIf. A read that began before one does not copy its entry to a new segment.
   std::atomic<uint64_t> erasure_count_ = 0;
   Mutex write_mutex_;  // Serializes appends, as the kernel would for one file.

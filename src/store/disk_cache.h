@@ -26,6 +26,9 @@ struct DiskCacheOptions {
   uint64_t min_free_bytes = uint64_t{1} << 30;
   // Bounds the index in memory, which takes 38 to 76 bytes per entry.
   uint64_t max_entries = 1'750'000;
+  // Each segment keeps one descriptor open. Segments are made so large that a full cache has about
+  // a third of this number. Beyond it, the oldest is evicted.
+  uint64_t max_segment_count = GetResourceLimit(RLIMIT_NOFILE) / 4 * 3;
   // A write waits for the disk while more than this is only in the page cache. Version 1 of cgroups
   // does not throttle writers, and kills a process whose dirty pages fill its limit.
   uint64_t max_dirty_bytes = ReadMemoryLimit() / 8;
@@ -37,6 +40,12 @@ struct DiskCacheOptions {
   // `max_bytes`, are then common to them. They exclude only processes without it, and cannot erase
   // entries.
   bool is_shared = false;
+  // How long the `max_bytes` of another process still applies after it has closed a shared cache,
+  // so that its restart evicts nothing.
+  std::chrono::milliseconds limit_grace_period{0};
+  // This process replaces one that may have known such a limit. So a cache above `max_bytes` keeps
+  // its size for `limit_grace_period`.
+  bool is_restart = false;
   // False turns every CacheWriteMode::kDirect into kBuffered.
   bool allows_direct_writes = true;
   // FindVerified then omits entries outside the page cache, for which sendfile would wait.
@@ -72,6 +81,8 @@ enum class CacheWriteMode {
 
 struct DiskCacheStatistics {
   uint64_t entry_count = 0;
+  uint64_t max_entry_count = 0;
+  uint64_t added_entry_count = 0;  // By any process since Open. Copies do not count.
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;  // `max_bytes`, or less if the filesystem has less free space.
   uint64_t evicted_bytes = 0;

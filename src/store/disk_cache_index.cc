@@ -34,10 +34,18 @@ void DiskCacheIndex::AddRecords(const CacheSegmentPtr& segment,
   const auto [position, is_new] = slots_.try_emplace(number);
   Slot& slot = position->second;
   auto newer = std::next(position);
-  if (is_new) slot.log_position = newer == slots_.end() ? log_size_ : newer->second.log_position;
+  if (is_new) {
+    slot.log_position = newer == slots_.end() ? log_size_ : newer->second.log_position;
+    slot.record_position =
+        newer == slots_.end() ? log_record_count_ : newer->second.record_position;
+  }
   const uint64_t added_bytes = segment->data_bytes() - slot.data_bytes;  // Modulo 2^64.
-  for (; newer != slots_.end(); ++newer) newer->second.log_position += added_bytes;
+  for (; newer != slots_.end(); ++newer) {
+    newer->second.log_position += added_bytes;
+    newer->second.record_position += records.size();
+  }
   log_size_ += added_bytes;
+  log_record_count_ += records.size();
   statistics_.used_bytes += segment->GetDiskBytes() - slot.disk_bytes;
   slot.segment = segment;
   slot.data_bytes = segment->data_bytes();
@@ -50,6 +58,7 @@ void DiskCacheIndex::AddRecords(const CacheSegmentPtr& segment,
     const auto [found, is_absent] = entries_.try_emplace(record.key);
     if (is_own || found->second.segment_number <= number)
       found->second = {number, record.offset, record.size, verified_until_seconds};
+    if (is_absent && source != RecordSource::kStartup) ++statistics_.added_entry_count;
     if (!is_absent || source != RecordSource::kOtherProcess) continue;
     statistics_.foreign_bytes += record.size;
     copied_bytes_ -= std::min(copied_bytes_, kCopiedBytesPerNewByte * record.size);
@@ -124,6 +133,11 @@ std::vector<CacheSegmentPtr> DiskCacheIndex::ListNewestSegments(size_t max_count
   return segments;
 }
 
+size_t DiskCacheIndex::GetSegmentCount() const {
+  const MutexLock lock(mutex_);
+  return slots_.size();
+}
+
 uint64_t DiskCacheIndex::GetNewerBytes(uint32_t number) const {
   const MutexLock lock(mutex_);
   const auto newer = slots_.upper_bound(number);
@@ -147,14 +161,19 @@ std::optional<CacheLocation> DiskCacheIndex::Find(const CacheKey& key) {
   entry.verified_until_seconds = is_verified ? GetVerificationEnd(slot, now) : 0;
   const uint64_t newer_bytes = log_size_ - (slot.log_position + entry.offset + entry.size);
   const uint64_t quarter_bytes = statistics_.capacity_bytes / 4;
-  return CacheLocation{
-      .segment = slot.segment,
-      .offset = entry.offset,
-      .size = entry.size,
-      .is_verified = is_verified,
-      .is_near_eviction =
-          newer_bytes > 3 * quarter_bytes && IsNearlyFull() &&
-          copied_bytes_<quarter_bytes, .is_in_older_half = newer_bytes> 2 * quarter_bytes};
+  const uint64_t newer_count = log_record_count_ - slot.record_position;
+  const uint64_t quarter_count = statistics_.max_entry_count / 4;
+  const bool is_in_oldest_quarter =
+      (newer_bytes > 3 * quarter_bytes && IsNearlyFull()) ||
+      (newer_count > 3 * quarter_count && entries_.size() > 3 * quarter_count);
+  const bool is_in_older_half = newer_bytes > 2 * quarter_bytes || newer_count > 2 * quarter_count;
+  const bool may_copy = copied_bytes_ < quarter_bytes;
+  return CacheLocation{.segment = slot.segment,
+                       .offset = entry.offset,
+                       .size = entry.size,
+                       .is_verified = is_verified,
+                       .is_near_eviction = is_in_oldest_quarter && may_copy,
+                       .is_in_older_half = is_in_older_half};
 }
 
 void DiskCacheIndex::RecordVerification(const CacheKey& key, const CacheLocation& location,

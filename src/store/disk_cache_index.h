@@ -33,6 +33,11 @@ class DiskCacheIndex {
   enum class RecordSource { kStartup, kOwnWrite, kOtherProcess };
   enum class RemovalCause { kEviction, kExternal };
 
+  // An entry ages with the bytes and with the entries that follow it, whichever reach their limit
+  // first. The caller enforces both limits.
+  explicit DiskCacheIndex(uint64_t max_entry_count)
+      : statistics_{.max_entry_count = max_entry_count} {}
+
   // Adds `segment` or updates its size. Call after each change of that.
   void AddRecords(const CacheSegmentPtr& segment, std::span<const CacheRecord> records,
                   RecordSource source);
@@ -48,6 +53,7 @@ class DiskCacheIndex {
   CacheSegmentPtr FindOldestSegment() const;
   CacheSegmentPtr FindLastWrittenSegment() const { return FindSegment(last_written_number_); }
   std::vector<CacheSegmentPtr> ListNewestSegments(size_t max_count = SIZE_MAX) const;
+  size_t GetSegmentCount() const;
   // Returns the size of the data in the segments above `number`.
   uint64_t GetNewerBytes(uint32_t number) const;
 
@@ -80,7 +86,8 @@ class DiskCacheIndex {
 
   struct Slot {
     CacheSegmentPtr segment;
-    uint64_t log_position = 0;  // Grows by the `data_bytes` of each older segment.
+    uint64_t log_position = 0;     // Grows by the `data_bytes` of each older segment.
+    uint64_t record_position = 0;  // Grows by the records of each older segment.
     uint64_t data_bytes = 0;
     uint64_t disk_bytes = 0;
     // A verification with a lower Entry::verified_until_seconds precedes a modification.
@@ -96,6 +103,7 @@ class DiskCacheIndex {
   absl::flat_hash_map<CacheKey, Entry> entries_ ABSL_GUARDED_BY(mutex_);
   std::map<uint32_t, Slot> slots_ ABSL_GUARDED_BY(mutex_);
   uint64_t log_size_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t log_record_count_ ABSL_GUARDED_BY(mutex_) = 0;
   DiskCacheStatistics statistics_ ABSL_GUARDED_BY(mutex_);
   uint64_t copied_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // See kCopiedBytesPerNewByte.
   uint32_t last_corrupt_number_ ABSL_GUARDED_BY(mutex_) = 0;

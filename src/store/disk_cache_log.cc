@@ -10,7 +10,9 @@ using Access = CacheSegment::Access;
 using enum DiskCacheIndex::RecordSource;
 using enum DiskCacheIndex::RemovalCause;
 
-constexpr uint64_t kMaxSegmentBytes = uint64_t{1} << 30;  // And of an entry: offsets have 32 bits.
+constexpr uint64_t kMaxAppendBytes = uint64_t{1} << 30;
+constexpr uint64_t kMaxPreferredSegmentBytes = uint64_t{1} << 30;
+constexpr uint64_t kMaxSegmentBytes = uint64_t{3} << 30;  // Offsets have 32 bits.
 constexpr uint64_t kMinSpaceCheckIntervalBytes = 1 << 20;
 constexpr uint64_t kMaxSpaceCheckIntervalBytes = 64 << 20;
 // How many of the newest segments a process tries to continue before it creates one.
@@ -47,8 +49,15 @@ Status DiskCacheLog::Load() {
     if (!status.ok() && !options_.is_read_only && !IsLostRace(status)) return status;
     SealSegment();
     LimitEntryCount(options_.max_entries);
+    LimitSegmentCount();
   }
   if (options_.is_read_only) return OkStatus();
+  if (const uint64_t used_bytes = index_.GetStatistics().used_bytes;
+      options_.is_restart && used_bytes > directory_lock_.FindLargestLimit()) {
+    max_bytes_ = used_bytes;
+    is_limit_provisional_ = true;
+    max_bytes_time_ = GetMonotonicTime();
+  }
   UpdateCapacity();
   LoadChanges();
   EnsureFreeSpace(0).IgnoreError();
@@ -85,6 +94,7 @@ void DiskCacheLog::FollowSegment(uint32_t number) {
       index_.AddRecords(known, *records, kOtherProcess);
   }
   LimitEntryCount(options_.max_entries);
+  LimitSegmentCount();
 }
 
 void DiskCacheLog::LoadChanges() {
@@ -136,6 +146,8 @@ void DiskCacheLog::CheckFiles(std::span<const CacheSegmentPtr> segments,
     const CacheSegmentPtr known = index_.FindSegment(number);
     if (known == nullptr || known->HasUnrecordedData()) FollowSegment(number);
   }
+  // Otherwise only writes apply a lower limit.
+  is_limit_provisional_ ? UpdateCapacity() : UpdateLimit();
   EnforceCapacity();
 }
 
@@ -179,10 +191,19 @@ bool DiskCacheLog::ShrinkIfUnused(uint64_t max_bytes) {
   return true;
 }
 
-// A cache has about 256 segments; a small one has at least 16, and a huge one has more.
+// A cache has about 256 segments; a small one has at least 16, and a huge one has more. Under a
+// low limit of descriptors, it has fewer.
 uint64_t DiskCacheLog::GetMaxSegmentBytes() const {
   const uint64_t capacity = index_.GetStatistics().capacity_bytes;
-  return std::clamp(capacity / 256, std::min<uint64_t>(capacity / 16, 8 << 20), kMaxSegmentBytes);
+  const uint64_t preferred_bytes = std::clamp(
+      capacity / 256, std::min<uint64_t>(capacity / 16, 8 << 20), kMaxPreferredSegmentBytes);
+  // A segment ends when the next append does not fit, so it may be only half full.
+  const uint64_t min_bytes = capacity / std::max<uint64_t>(options_.max_segment_count / 3, 1);
+  return std::min(std::max(preferred_bytes, min_bytes), kMaxSegmentBytes);
+}
+
+uint64_t DiskCacheLog::GetMaxAppendBytes() const {
+  return std::min(GetMaxSegmentBytes(), kMaxAppendBytes);
 }
 
 Status DiskCacheLog::Store(const CacheAppend& append) {
@@ -201,7 +222,8 @@ Status DiskCacheLog::Store(const CacheAppend& append) {
 Status DiskCacheLog::Append(CacheAppend append) {
   const uint64_t required_bytes = append.GetMaxDataBytes() + CacheSegment::kOverheadBytes +
                                   append.records.size() * sizeof(CacheRecord);
-  if (unchecked_bytes_ + required_bytes > space_check_interval_bytes_) UpdateCapacity();
+  if (is_limit_provisional_ || unchecked_bytes_ + required_bytes > space_check_interval_bytes_)
+    UpdateCapacity();
   if (Status status = EnsureFreeSpace(required_bytes); !status.ok()) {
     UpdateCapacity();
     return status;
@@ -212,6 +234,7 @@ Status DiskCacheLog::Append(CacheAppend append) {
   ZENITH_RETURN_IF_ERROR(open_segment_->Append(append));
   index_.AddRecords(open_segment_, append.records, kOwnWrite);
   ReportChange({open_segment_->number(), static_cast<uint32_t>(open_segment_->record_count())});
+  LimitSegmentCount();
   return OkStatus();
 }
 
@@ -267,22 +290,32 @@ void DiskCacheLog::LimitDirtyBytes() {
   }
 }
 
+void DiskCacheLog::UpdateLimit() {
+  const uint64_t max_bytes = directory_lock_.FindLargestLimit();
+  const MonotonicTime now = GetMonotonicTime();
+  if (max_bytes < max_bytes_ && now - max_bytes_time_ < options_.limit_grace_period) return;
+  max_bytes_time_ = now;
+  max_bytes_ = max_bytes;
+}
+
 void DiskCacheLog::UpdateCapacity() {
   const StatusOr<DiskSpace> space = options_.file_system->GetDiskSpace(options_.directory);
   unchecked_bytes_ = 0;
-  const uint64_t max_bytes = directory_lock_.FindLargestLimit();
-  if (!space.ok() || space->total_bytes == 0) return index_.SetCapacity(max_bytes);
+  const uint64_t old_max_bytes = max_bytes_;
+  UpdateLimit();
+  is_limit_provisional_ &= max_bytes_ == old_max_bytes;
+  if (!space.ok() || space->total_bytes == 0) return index_.SetCapacity(max_bytes_);
   const uint64_t available = index_.GetStatistics().used_bytes + space->available_bytes;
   const uint64_t reserve =
       std::min({options_.min_free_bytes, space->total_bytes / 50, available / 2});
-  index_.SetCapacity(std::min(max_bytes, available - reserve));
+  index_.SetCapacity(std::min(max_bytes_, available - reserve));
   space_check_interval_bytes_ =
       std::clamp(reserve / 16, kMinSpaceCheckIntervalBytes, kMaxSpaceCheckIntervalBytes);
 }
 
 Status DiskCacheLog::EnsureFreeSpace(uint64_t required_bytes) {
   const uint64_t capacity = index_.GetStatistics().capacity_bytes;
-  const bool can_fit = required_bytes <= std::min(capacity, kMaxSegmentBytes);
+  const bool can_fit = required_bytes <= std::min(capacity, kMaxAppendBytes);
   while (index_.GetStatistics().used_bytes + (can_fit ? required_bytes : 0) > capacity &&
          EvictOldestSegment()) {
   }
@@ -296,6 +329,11 @@ void DiskCacheLog::LimitEntryCount(uint64_t max_count) {
   // Other processes may have the memory for a larger index.
   if (options_.is_shared) return index_.LimitEntryCount(max_count);
   while (index_.GetStatistics().entry_count > max_count && EvictOldestSegment()) {
+  }
+}
+
+void DiskCacheLog::LimitSegmentCount() {
+  while (index_.GetSegmentCount() > options_.max_segment_count && EvictOldestSegment()) {
   }
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "base/clock.h"
 #include "store/disk_cache_changes.h"
 #include "store/disk_cache_index.h"
 #include "store/disk_cache_lock.h"
@@ -35,9 +36,10 @@ class DiskCacheLog {
   bool DetectModification(CacheSegment& segment);
   // See DiskCache::ShrinkIfUnused.
   bool ShrinkIfUnused(uint64_t max_bytes);
-  uint64_t GetMaxSegmentBytes() const;
+  uint64_t GetMaxAppendBytes() const;
 
  private:
+  uint64_t GetMaxSegmentBytes() const;
   Status LoadSegment(uint32_t number, CacheSegment::Access access,
                      DiskCacheIndex::RecordSource source);
   // Adds the segment `number`, or its new records.
@@ -48,10 +50,12 @@ class DiskCacheLog {
   Status OpenSegment(uint64_t byte_count);
   void SealSegment();
   void LimitDirtyBytes();
+  void UpdateLimit();
   void UpdateCapacity();
   void EnforceCapacity();
   Status EnsureFreeSpace(uint64_t required_bytes);
   void LimitEntryCount(uint64_t max_count);
+  void LimitSegmentCount();
   bool EvictOldestSegment();
   void RemoveSegments(std::span<const CacheSegmentPtr> segments,
                       DiskCacheIndex::RemovalCause cause);
@@ -62,6 +66,9 @@ class DiskCacheLog {
   DiskCacheLock directory_lock_;
   SegmentChangeTable changes_;    // In the file of `directory_lock_`.
   CacheSegmentPtr open_segment_;  // May be null.
+  uint64_t max_bytes_ = 0;        // The largest limit of the processes, within the grace period.
+  MonotonicTime max_bytes_time_;  // When a process last had that limit.
+  bool is_limit_provisional_ = false;  // The capacity is the size at a restart.
   uint32_t last_number_ = 0;
   uint64_t unchecked_bytes_ = 0;  // Appended since UpdateCapacity.
   uint64_t space_check_interval_bytes_;

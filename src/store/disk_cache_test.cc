@@ -341,6 +341,44 @@ TEST_F(DiskCacheTest, BoundsTheEntryCount) {
               testing::AllOf(testing::Le(32), testing::Ge(24)));
 }
 
+TEST_F(DiskCacheTest, KeepsUsedEntriesAtTheLimitOfTheEntryCount) {
+  options_.max_bytes = 1024 * kMiB;
+  options_.max_entries = 128;
+  for (const bool is_shared : {false, true}) {
+    options_.directory += "-next";
+    options_.is_shared = is_shared;
+    Reopen();
+    PutRange(0, 3);
+    for (uint64_t number = 8; number < 512; number += 8) {
+      PutRange(number, number + 8);
+      ASSERT_EQ(cache_->Get(MakeHash(0)), MakeContent(0));
+      cache_->Renew(MakeHash(1));
+    }
+    EXPECT_TRUE(cache_->Contains(MakeHash(1)));
+    EXPECT_FALSE(cache_->Contains(MakeHash(2)));
+    EXPECT_EQ(cache_->GetStatistics().added_entry_count, 507);
+  }
+}
+
+TEST_F(DiskCacheTest, FillsItsCapacityWithFewSegments) {
+  options_.max_segment_count = 12;
+  Reopen();
+  PutRange(0, 180);
+  EXPECT_EQ(cache_->GetStatistics().entry_count, 180);
+  EXPECT_LE(ListFiles().size(), 2 * options_.max_segment_count + 1);
+}
+
+TEST_F(DiskCacheTest, EvictsTheSegmentsBeyondTheLimitOfTheirCount) {
+  PutRange(0, 180);
+  options_.max_segment_count = 12;
+  ASSERT_GT(ListFiles().size(), 2 * options_.max_segment_count + 1);
+  Reopen();
+  EXPECT_EQ(ListFiles().size(), 2 * options_.max_segment_count + 1);
+  EXPECT_TRUE(cache_->Contains(MakeHash(179)));
+  PutRange(180, 400);
+  EXPECT_LE(ListFiles().size(), 2 * options_.max_segment_count + 1);
+}
+
 TEST_F(DiskCacheTest, RefusesAnEntryLargerThanItselfWithoutEvicting) {
   PutRange(0, 10);
   const std::string content(options_.max_bytes, 'x');

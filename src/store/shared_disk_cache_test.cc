@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "base/thread_pool.h"
 #include "store/disk_cache.h"
+#include "test_main/test_clock.h"
 
 namespace zenith {
 namespace {
@@ -92,6 +93,33 @@ TEST_F(SharedDiskCacheTest, LargestLimitOfTheRunningProcessesApplies) {
   large_cache.reset();
   OpenCache();
   EXPECT_LE(SumFileSizes(), options_.max_bytes);
+}
+
+TEST_F(SharedDiskCacheTest, LimitOfARestartingProcessAppliesForTheGracePeriod) {
+  for (const bool is_restart : {false, true}) {
+    ManualClock clock;
+    fs::remove_all(options_.directory);
+    options_.limit_grace_period = std::chrono::milliseconds(60);
+    DiskCacheOptions small_options = options_;
+    small_options.max_bytes /= 8;
+    small_options.is_restart = is_restart;
+    small_options.min_free_bytes = 0;  // Each MiB of writes then checks the limit.
+    auto large_cache = OpenCache();
+    PutRange(*large_cache, 0, 100);
+    if (is_restart) large_cache.reset();
+    const auto small_cache = DiskCache::Open(small_options).value();
+    clock.Advance(std::chrono::milliseconds(is_restart ? 0 : 100));
+    ASSERT_OK(small_cache->DropRemovedEntries());
+    large_cache.reset();
+    clock.Advance(std::chrono::milliseconds(30));
+    ASSERT_OK(small_cache->DropRemovedEntries());
+    EXPECT_EQ(small_cache->GetStatistics().entry_count, 100);
+    PutRange(*small_cache, 100, 220);
+    EXPECT_GE(small_cache->GetStatistics().entry_count, 80);
+    clock.Advance(std::chrono::milliseconds(31));
+    PutRange(*small_cache, 220, 340);
+    EXPECT_LE(SumFileSizes(), small_options.max_bytes) << is_restart;
+  }
 }
 
 TEST_F(SharedDiskCacheTest, FilesOfASegmentThatWasCreatedTwiceAreNeverPaired) {

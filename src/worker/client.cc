@@ -108,14 +108,18 @@ class ClientImpl final : public Client {
   std::vector<Revision> ListLoggedRevisions() override {
     return tracker_.revision_log().ListRevisions(*tracker_.GetManifest());
   }
+  std::vector<Revision> ListKeptRevisions() override {
+    return tracker_.revision_log().ListKeptRevisions(*tracker_.GetManifest());
+  }
   StatusOr<uint64_t> LoadRecordedNumber() override {
     return state_.LoadHighestNumber(*tracker_.GetManifest());
   }
-  void ScheduleCatalogRenewal(const std::vector<ObjectRef>& used_roots,
-                              const ObjectRef& target_root) override {
+  void RecordTreeUse(const ObjectRef& root) override {
+    tracker_.catalog_renewer().RecordTreeUse(root);
+  }
+  void ScheduleCatalogRenewal(const ObjectRef& target_root) override {
     if (!IsOnline()) return;
-    tracker_.catalog_renewer().ScheduleRenewal(used_roots, target_root,
-                                               writer_.GetStatistics().finished_bytes);
+    tracker_.catalog_renewer().ScheduleRenewal(target_root, writer_.GetStatistics().finished_bytes);
   }
   TagFollower* GetTagFollower() override { return options_.tag.empty() ? nullptr : &tag_follower_; }
   TreeReader MakeReader(LoadContext& loads) override { return catalogs_.MakeReader(loads); }
@@ -127,8 +131,12 @@ class ClientImpl final : public Client {
   }
   DiskCacheUsage GetDiskCacheUsage() const override {
     const DiskCacheStatistics disk = disk_->GetStatistics();
-    return {disk.capacity_bytes, disk.used_bytes,
-            writer_.GetStatistics().finished_bytes + disk.foreign_bytes};
+    return {disk.capacity_bytes,
+            disk.used_bytes,
+            writer_.GetStatistics().finished_bytes + disk.foreign_bytes,
+            disk.entry_count,
+            disk.max_entry_count,
+            disk.added_entry_count};
   }
   uint64_t RenewBlock(const BlockRef& block) override {
     return disk_->Renew(block.hash) + disk_->Renew(block.pack.hash);
@@ -286,7 +294,7 @@ StatusOr<std::unique_ptr<Client>> Client::Open(ClientOptions options) {
   if (options.caches_objects) {
     ZENITH_ASSIGN_OR_RETURN(disk, OpenWorkerCache(options.cache_directory, options.cache_bytes,
                                                   options.allows_direct_cache_writes,
-                                                  /*may_be_read_only=*/options.start_from_record,
+                                                  /*is_restart=*/options.start_from_record,
                                                   options.waits_for_cache_lock));
   }
   options.peers.buffer_bytes = GetShareBytes(kPeerUploadMemory);

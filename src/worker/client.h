@@ -23,6 +23,9 @@ struct DiskCacheUsage {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t written_bytes = 0;  // Fetched by any client of the cache. Renewals do not count.
+  uint64_t entry_count = 0;
+  uint64_t max_entry_count = 0;
+  uint64_t added_entry_count = 0;  // See DiskCacheStatistics.
 };
 
 class Fetcher;
@@ -77,15 +80,18 @@ class Client {
   virtual bool IsOnline() const { return true; }
   // The revisions that this or an earlier client of the cache directory has used. Never blocks.
   virtual std::vector<Revision> ListLoggedRevisions() { return {}; }
+  // Those of them that may name cached blocks of a file which a later one has in other blocks.
+  virtual std::vector<Revision> ListKeptRevisions() { return {}; }
 
   // Returns the highest revision number that a client of this mount has recorded with this tag.
   // Blocks.
   virtual StatusOr<uint64_t> LoadRecordedNumber() { return 0; }
 
-  // Call regularly. Makes what is cached under `used_roots` reachable from `target_root` too, in
+  // Call for each request in the tree `root`. Never blocks.
+  virtual void RecordTreeUse(const ObjectRef& /*root*/) {}
+  // Call regularly. Makes what is cached under the used trees reachable from `target_root` too, in
   // the background. See CatalogRenewer.
-  virtual void ScheduleCatalogRenewal(const std::vector<ObjectRef>& /*used_roots*/,
-                                      const ObjectRef& /*target_root*/) {}
+  virtual void ScheduleCatalogRenewal(const ObjectRef& /*target_root*/) {}
 
   // Null unless ClientOptions::tag is set.
   virtual TagFollower* GetTagFollower() { return nullptr; }

@@ -65,9 +65,12 @@ class BlockCache {
   void Erase(const BlockRef& block) { decoded_.Erase(MakeKey(block)); }
 
  private:
-  // A raw block and a compressed one may have the same stored bytes.
-  using Key = std::pair<Hash, uint32_t>;
-  static Key MakeKey(const BlockRef& block) { return {block.hash, block.content_size}; }
+  // A raw block and a compressed one may have the same stored bytes. A hit must not replace
+  // the fetch of another pack with the same block, which the disk cache would then lack.
+  using Key = std::tuple<Hash, uint32_t, uint64_t>;
+  static Key MakeKey(const BlockRef& block) {
+    return {block.hash, block.content_size, block.pack.hash.GetPrefix()};
+  }
 
   using PartKey = std::tuple<Key, uint64_t, uint64_t>;
   static PartKey MakeKey(const BlockPart& part) {

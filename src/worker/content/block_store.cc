@@ -1,5 +1,6 @@
 #include "worker/content/block_store.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/buffer_pool.h"
@@ -38,8 +39,14 @@ StatusOr<SharedBytes> CheckSize(const BlockRef& block, StatusOr<SharedBytes> out
   return VerifyBlock(block, outcome->view);
 }
 
-std::optional<std::string> ReadVerifiedBlock(DiskCache& disk, const BlockRef& block) {
-  if (auto bytes = disk.Get(block.hash)) return bytes;
+// The key in the memory window of a block that was read from a whole pack on the disk.
+Hash MakeKeyInPack(const BlockRef& block) {
+  Hash key = block.hash;
+  std::ranges::transform(key.bytes, block.pack.hash.bytes, key.bytes.begin(), std::bit_xor());
+  return key;
+}
+
+std::optional<std::string> ReadBlockFromPack(DiskCache& disk, const BlockRef& block) {
   auto bytes = disk.ReadRange(block.pack.hash, block.pack_offset, block.stored_size);
   if (!bytes || VerifyBlock(block, *bytes).ok()) return bytes;
   disk.Get(block.pack.hash);  // Drops the corrupt pack.
@@ -68,9 +75,14 @@ bool BlockStore::IsOnDisk(const BlockRef& block) const {
   return disk_.Contains(block.hash) || disk_.Contains(block.pack.hash);
 }
 
+const SharedBytes* BlockStore::FindInWindow(const BlockRef& block) const {
+  const SharedBytes* bytes = window_.Find(block.hash);
+  return bytes != nullptr ? bytes : window_.Find(MakeKeyInPack(block));
+}
+
 BlockStore::Location BlockStore::Locate(const BlockRef& block) const {
   const MutexLock lock(mutex_);
-  if (window_.Find(block.hash) || window_.Find(block.pack.hash) || IsOnDisk(block)) {
+  if (FindInWindow(block) || window_.Find(block.pack.hash) || IsOnDisk(block)) {
     return Location::kLocal;
   }
   return transfers_by_block_.contains(block.hash) ? Location::kInFlight : Location::kAbsent;
@@ -78,7 +90,7 @@ BlockStore::Location BlockStore::Locate(const BlockRef& block) const {
 
 std::optional<SharedBytes> BlockStore::FindInMemory(const BlockRef& block) const {
   MutexLock lock(mutex_);
-  const SharedBytes* exact = window_.Find(block.hash);
+  const SharedBytes* exact = FindInWindow(block);
   const SharedBytes* found = exact != nullptr ? exact : window_.Find(block.pack.hash);
   if (found == nullptr) return std::nullopt;
   const SharedBytes bytes = *found;
@@ -105,7 +117,7 @@ void BlockStore::Load(std::span<const BlockRef> blocks, FetchPriority priority, 
   MutexLock lock(mutex_);
   for (size_t index = 0; index < blocks.size(); ++index) {
     const BlockRef& block = blocks[index];
-    if (const SharedBytes* bytes = window_.Find(block.hash)) {
+    if (const SharedBytes* bytes = FindInWindow(block)) {
       resident_blocks.emplace_back(index, *bytes);
     } else if (const SharedBytes* pack = window_.Find(block.pack.hash)) {
       resident_packs.emplace_back(index, *pack);
@@ -167,9 +179,12 @@ void BlockStore::StartTransfer(const TransferPtr& transfer) {
 
 void BlockStore::ReadFromDisk(const TransferPtr& transfer) {
   if (const MutexLock lock(mutex_); transfer->is_finished) return;
-  std::optional<std::string> bytes = ReadVerifiedBlock(disk_, transfer->blocks.front());
+  std::optional<std::string> bytes = disk_.Get(transfer->blocks.front().hash);
+  const bool has_own_entry = bytes.has_value();
+  if (!has_own_entry) bytes = ReadBlockFromPack(disk_, transfer->blocks.front());
   {
     const MutexLock lock(mutex_);
+    transfer->is_read_from_pack = bytes && !has_own_entry;
     if (!bytes) transfer->is_reading_disk = false;
     if (GetMonotonicTime() - transfer->start_time < kMaxDiskLatency) is_disk_unresponsive_ = false;
   }
@@ -260,8 +275,12 @@ void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<Shar
   if (is_whole_pack) window_.Insert(first.pack.hash, *bytes, window_bytes);
   for (const auto& [hash, outcome] : outcomes) {
     transfers_by_block_.erase(hash);
-    if (outcome.ok() && !is_whole_pack) window_.Insert(hash, *outcome, window_bytes);
+    if (outcome.ok() && !is_whole_pack)
+      window_.Insert(transfer->is_read_from_pack ? MakeKeyInPack(first) : hash, *outcome,
+                     window_bytes);
   }
+  const bool is_stored_in_pack =
+      transfer->is_read_from_pack || (is_whole_pack && first.hash != first.pack.hash);
   disk_reads_.erase(transfer);
   const std::shared_ptr<FetchCall> call = std::move(transfer->call);
   const std::vector<Waiter> waiters = std::move(transfer->waiters);
@@ -272,7 +291,8 @@ void BlockStore::FinishTransfer(const TransferPtr& transfer, const StatusOr<Shar
     // kept, or if it joined more than kMaxFailureAge after the transfer began.
     const bool may_succeed_alone = waiter.block.pack != first.pack ||
                                    waiter.start_time - transfer->start_time > kMaxFailureAge;
-    if (outcome.ok() || !may_succeed_alone) {
+    const bool needs_other_pack = is_stored_in_pack && waiter.block.pack != first.pack;
+    if (outcome.ok() ? !needs_other_pack : !may_succeed_alone) {
       (*waiter.callback)(waiter.index, CheckSize(waiter.block, outcome));
       continue;
     }

@@ -26,6 +26,9 @@ bool CanShareRequest(std::span<const BlockRef> run, const BlockRef& block);
 // Each block has one state, which reads and prefetches share, so it is loaded and hashed once
 // however many wait for it. Every result is verified, and no error is cached.
 //
+// The disk cache finds a block of a whole pack only through that pack. So in memory, too, such a
+// block serves no reference to another pack: whatever is read is also found on the disk later.
+//
 // Only the store's own threads touch the disk. If one of their reads is overdue, the block is also
 // fetched, and the first result counts. Thread-safe; no method blocks.
 class BlockStore {
@@ -78,12 +81,16 @@ class BlockStore {
     bool is_reading_disk = false;
     bool is_fetching = false;
     bool is_finished = false;
+    bool is_read_from_pack = false;  // The disk cache has its block only as a part of the pack.
     std::vector<Waiter> waiters;
     std::shared_ptr<FetchCall> call;
   };
   using TransferPtr = std::shared_ptr<Transfer>;
 
   bool IsOnDisk(const BlockRef& block) const;
+  // Returns null unless `window_` has `block` as an entry of its own.
+  const SharedBytes* FindInWindow(const BlockRef& block) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Returns the transfer of `block`. One that is new is appended to `new_transfers`.
   Transfer& FindOrAddTransfer(const BlockRef& block, FetchPriority priority,
                               std::vector<TransferPtr>& new_transfers)

@@ -206,7 +206,11 @@ void CacheWriter::RetainCatalogs(uint64_t written_bytes) {
   const uint64_t capacity_bytes = disk.capacity_bytes;
   bytes_since_retention_ +=
       written_bytes + disk.foreign_bytes - std::exchange(foreign_bytes_, disk.foreign_bytes);
-  if (bytes_since_retention_ <= capacity_bytes / kRetentionsPerCacheTurnover) return;
+  if (bytes_since_retention_ <= capacity_bytes / kRetentionsPerCacheTurnover &&
+      disk.added_entry_count - added_entry_count_ <=
+          disk.max_entry_count / kRetentionsPerCacheTurnover)
+    return;
+  added_entry_count_ = disk.added_entry_count;
   bytes_since_retention_ = 0;
   // The disk cache does not see the uses of a decoded catalog.
   uint64_t retained_bytes = 0;

@@ -82,7 +82,8 @@ class CacheWriter {
   ErrorLog& errors_;
   // These belong to the writer thread.
   uint64_t bytes_since_retention_ = 0;
-  uint64_t foreign_bytes_ = 0;  // Of DiskCacheStatistics, at the last RetainCatalogs.
+  uint64_t foreign_bytes_ = 0;      // Of DiskCacheStatistics, at the last RetainCatalogs.
+  uint64_t added_entry_count_ = 0;  // Likewise, at the last one that renewed.
   MonotonicTime next_direct_write_time_;
 
   mutable Mutex mutex_;

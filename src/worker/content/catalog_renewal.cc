@@ -4,6 +4,8 @@
 #include <ctime>
 #include <future>
 
+#include "worker/content/file_reader.h"
+
 namespace zenith {
 namespace {
 
@@ -11,7 +13,8 @@ namespace {
 constexpr uint64_t kMaxLoadedBytes = 4 * kMiB;
 // Delays the adoption, which the freshness bound includes.
 constexpr std::chrono::seconds kMaxWaitTime{2};
-constexpr size_t kMaxPendingRootCount = 256;
+// The prefetches and cache writes that a request has caused end within this time.
+constexpr Duration kTreeUseLifetime = std::chrono::seconds(60);
 // The pause after a renewal in the background is this multiple of its CPU time, up to a limit.
 constexpr int kPauseFactor = 50;
 constexpr Duration kMaxPause = std::chrono::seconds(30);
@@ -24,6 +27,13 @@ Duration GetThreadCpuTime() {
   timespec time = {};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+bool IsMovedFile(const Entry& old_entry, const EntryPtr& new_entry) {
+  return old_entry.is_file() && new_entry != nullptr &&
+         old_entry.content_hash == new_entry->content_hash &&
+         (old_entry.extents != new_entry->extents ||
+          old_entry.extent_pages != new_entry->extent_pages);
 }
 
 // One attempt. It starts every load that it can, so each attempt gets one level further.
@@ -69,11 +79,8 @@ class RenewalAttempt {
     }
     for (const Entry& old_entry : change.old_listing->entries()) {
       EntryPtr new_entry = TakeResult(new_reader_.LookUp(*change.new_directory, old_entry.name));
-      has_moved_cached_file_ |= old_entry.is_file() && new_entry != nullptr &&
-                                old_entry.content_hash == new_entry->content_hash &&
-                                (old_entry.extents != new_entry->extents ||
-                                 old_entry.extent_pages != new_entry->extent_pages) &&
-                                catalogs_.HasCachedContent(old_entry);
+      has_moved_cached_file_ |=
+          IsMovedFile(old_entry, new_entry) && catalogs_.HasCachedContent(old_entry);
       if (old_entry.is_directory() && new_entry != nullptr && new_entry->is_directory() &&
           *old_entry.listing != *new_entry->listing) {
         changes_.push_back({old_entry.listing, std::move(new_entry)});
@@ -89,11 +96,13 @@ class RenewalAttempt {
   bool has_moved_cached_file_ = false;
 };
 
-// Fetches the catalogs of a new tree on the paths of an old tree's cached files. Blocks.
+// Fetches the catalogs of a new tree on the paths of an old tree's cached files. With
+// `migrates_content`, it also fetches the new blocks of the cached ranges of moved files. Blocks.
 class CachedFileRenewal {
  public:
-  CachedFileRenewal(CatalogStore& catalogs, const std::atomic<bool>& is_stopping)
-      : catalogs_(catalogs), is_stopping_(is_stopping) {}
+  CachedFileRenewal(CatalogStore& catalogs, const std::atomic<bool>& is_stopping,
+                    bool migrates_content)
+      : catalogs_(catalogs), is_stopping_(is_stopping), migrates_content_(migrates_content) {}
 
   // Returns false if no source answered.
   bool Run(const ObjectRef& old_root, const ObjectRef& new_root) {
@@ -127,16 +136,57 @@ class CachedFileRenewal {
       return is_removed_or_equal || VisitListing(*old_entry.listing);
     }
     if (!catalogs_.HasCachedContent(old_entry)) return true;
+    EntryPtr new_entry;
+    const bool is_answered = RunAttempts([&](LoadContext& loads) -> Status {
+      ZENITH_ASSIGN_OR_RETURN(new_entry, catalogs_.MakeReader(loads).LookUpPath(new_root_, path_));
+      return OkStatus();
+    });
+    if (!migrates_content_ || !IsMovedFile(old_entry, new_entry)) return is_answered;
+    if (!MigrateExtents(old_entry.extents, 0, *new_entry)) return false;
+    uint64_t offset = 0;
+    for (const ExtentPageRef& page : old_entry.extent_pages) {
+      const StatusOr<ExtentPagePtr> extents = catalogs_.local_reader().LoadExtentPage(page);
+      if (extents.ok() && !MigrateExtents(**extents, offset, *new_entry)) return false;
+      offset += page.length;
+    }
+    return true;
+  }
+
+  // `old_extents` begin at `offset` of the file.
+  bool MigrateExtents(const std::vector<Extent>& old_extents, uint64_t offset,
+                      const Entry& new_file) {
+    for (const Extent& extent : old_extents) {
+      bool is_stored =
+          !extent.block || catalogs_.blocks().Locate(*extent.block) != BlockStore::Location::kLocal;
+      const auto try_store = [&](LoadContext& loads) -> Status {
+        is_stored = true;  // What the sources deny is skipped.
+        ZENITH_ASSIGN_OR_RETURN(
+            const std::vector<FileExtent> extents,
+            catalogs_.MakeReader(loads).GetExtents(new_file, offset, extent.length));
+        ZENITH_ASSIGN_OR_RETURN(is_stored,
+                                catalogs_.blocks().TryStoreBlocks(ListBlocks(extents), loads));
+        return OkStatus();
+      };
+      // A full write backlog also leaves the rest to a later round.
+      if (!is_stored && (is_stopping_ || !RunAttempts(try_store) || !is_stored)) return false;
+      offset += extent.length;
+    }
+    return true;
+  }
+
+  // Returns false if no source answered.
+  static bool RunAttempts(const Attempt& attempt) {
     bool is_answered = true;
     RunSynchronously(FetchPriority::kDemand, [&](LoadContext& loads) {
       is_answered = !loads.HasTransientFailure();
-      return catalogs_.MakeReader(loads).LookUpPath(new_root_, path_).status();
+      return attempt(loads);
     }).IgnoreError();
     return is_answered;
   }
 
   CatalogStore& catalogs_;
   const std::atomic<bool>& is_stopping_;
+  const bool migrates_content_;
   EntryPtr new_root_;
   std::vector<std::string> path_;
   uint64_t visited_count_ = 0;
@@ -195,29 +245,39 @@ void CatalogRenewer::RenewCatalogs(const ObjectRef& old_root, const ObjectRef& n
                            !renewal->is_over_limit && !renewal->has_transient_failure;
   if (is_complete && renewal->has_moved_cached_file) keep_root_(old_root);
   lock.lock();
-  if (!is_complete) AddPendingRoot(old_root);
+  if (!is_complete) pending_roots_.insert(old_root);
 }
 
-void CatalogRenewer::ScheduleRenewal(const std::vector<ObjectRef>& used_roots,
-                                     const ObjectRef& target_root, uint64_t written_bytes) {
+void CatalogRenewer::RecordTreeUse(const ObjectRef& root) {
   const MutexLock lock(mutex_);
-  if (std::exchange(written_bytes_, written_bytes) != written_bytes) {
-    for (const ObjectRef& root : used_roots) AddPendingRoot(root);
-    // The writes may precede a switch.
-    for (const ObjectRef& root : previous_used_roots_) AddPendingRoot(root);
+  use_times_by_root_[root] = std::nullopt;
+}
+
+void CatalogRenewer::ScheduleRenewal(const ObjectRef& target_root, uint64_t written_bytes) {
+  std::vector<ObjectRef> expiring_roots = list_expiring_roots_();
+  const MonotonicTime now = GetMonotonicTime();
+  const MutexLock lock(mutex_);
+  const bool has_written = std::exchange(written_bytes_, written_bytes) != written_bytes;
+  for (auto item = use_times_by_root_.begin(); item != use_times_by_root_.end();) {
+    auto& [root, use_time] = *item;
+    if (has_written) pending_roots_.insert(root);
+    if (!use_time) use_time = now;
+    item = now - *use_time > kTreeUseLifetime ? use_times_by_root_.erase(item) : std::next(item);
   }
-  previous_used_roots_ = used_roots;
   if (last_new_root_.value_or(target_root) == target_root) pending_roots_.erase(target_root);
-  if (pending_roots_.empty() || GetMonotonicTime() < next_start_time_) return;
+  std::set<ObjectRef> migrated_roots;
+  for (const ObjectRef& root : expiring_roots) migrated_roots.insert(migrated_roots_.extract(root));
+  std::erase_if(expiring_roots,
+                [&](const ObjectRef& root) { return migrated_roots.contains(root); });
+  migrated_roots_ = std::move(migrated_roots);
+  if ((pending_roots_.empty() && expiring_roots.empty()) || now < next_start_time_) return;
   next_start_time_ = MonotonicTime::max();
-  thread_.Submit([this, target_root] { RenewPendingRoots(target_root); });
+  thread_.Submit(
+      [this, target_root, expiring_roots] { RenewPendingRoots(target_root, expiring_roots); });
 }
 
-void CatalogRenewer::AddPendingRoot(const ObjectRef& root) {
-  if (pending_roots_.size() < kMaxPendingRootCount) pending_roots_.insert(root);
-}
-
-void CatalogRenewer::RenewPendingRoots(const ObjectRef& target_root) {
+void CatalogRenewer::RenewPendingRoots(const ObjectRef& target_root,
+                                       const std::vector<ObjectRef>& expiring_roots) {
   const Duration start_cpu_time = GetThreadCpuTime();
   MutexLock lock(mutex_);
   const std::set<ObjectRef> roots = std::exchange(pending_roots_, {});
@@ -232,16 +292,28 @@ void CatalogRenewer::RenewPendingRoots(const ObjectRef& target_root) {
     if (renewal.has_moved_cached_file || renewal.is_over_limit) keep_root_(root);
     if (renewal.has_transient_failure ||
         (renewal.is_over_limit &&
-         !CachedFileRenewal(catalogs_, is_stopping_).Run(root, target_root)))
+         !CachedFileRenewal(catalogs_, is_stopping_, /*migrates_content=*/false)
+              .Run(root, target_root)))
       incomplete_roots.insert(root);
   }
+  std::vector<ObjectRef> migrated_roots;
+  for (const ObjectRef& root : expiring_roots) {
+    if (!CachedFileRenewal(catalogs_, is_stopping_, /*migrates_content=*/true)
+             .Run(root, target_root))
+      break;
+    migrated_roots.push_back(root);
+  }
+  const bool is_complete = incomplete_roots.empty() && migrated_roots == expiring_roots;
   lock.lock();
+  migrated_roots_.insert(migrated_roots.begin(), migrated_roots.end());
   // A renewal from `target_root` that has begun meanwhile may have missed these catalogs.
   const bool is_target_replaced = last_new_root_.value_or(target_root) != target_root;
-  for (const ObjectRef& root : is_target_replaced ? roots : incomplete_roots) AddPendingRoot(root);
+  for (const ObjectRef& root : is_target_replaced ? roots : incomplete_roots)
+    pending_roots_.insert(root);
+  // The migrated blocks are named by `target_root`, which a later tree may have moved again.
+  if (is_target_replaced && !expiring_roots.empty()) pending_roots_.insert(target_root);
   const Duration pause = std::min(kPauseFactor * (GetThreadCpuTime() - start_cpu_time), kMaxPause);
-  next_start_time_ =
-      GetMonotonicTime() + (incomplete_roots.empty() ? pause : std::max(pause, kRetryDelay));
+  next_start_time_ = GetMonotonicTime() + (is_complete ? pause : std::max(pause, kRetryDelay));
 }
 
 }  // namespace zenith

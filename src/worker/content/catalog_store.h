@@ -45,6 +45,7 @@ class CatalogStore {
                     std::function<Status(const TreeReader& reader, LoadContext& loads)> attempt,
                     std::function<void(const Status&)> on_done);
 
+  BlockStore& blocks() { return blocks_; }
   // Waits for the disk and the network.
   const TreeReader& blocking_reader() const { return blocking_reader_; }
   // Waits for what the disk cache holds. Anything else is kUnavailable.

@@ -16,6 +16,8 @@ constexpr int kMaxSubdirectoryCount = 16;
 constexpr uint64_t kMaxIndexBytesPerEntry = 76;
 // Usually long enough for the daemon of a mount that was just unmounted to exit.
 constexpr std::chrono::milliseconds kLockTimeout{1000};
+// Longer than another mount of the directory is without a daemon, in a reload or after a crash.
+constexpr std::chrono::seconds kLimitGracePeriod{60};
 // Unused layers shrink only as new entries arrive. So an outage evicts nothing, and another mount
 // of the directory loses little while it starts.
 constexpr int64_t kEvictedBytesPerNewByte = 2;
@@ -128,7 +130,7 @@ std::string GetSubdirectoryName(int index) { return fmt::format("data-{}", index
 
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes, bool allows_direct_writes,
-                                                     bool may_be_read_only, bool waits_for_lock) {
+                                                     bool is_restart, bool waits_for_lock) {
   std::unique_ptr<FileSystem> file_system = MakeCacheFileSystem(directory);
   const auto get_path = [&](int index) { return directory + "/" + GetSubdirectoryName(index); };
   const auto open_writable_layer = [&](int index, std::chrono::milliseconds lock_timeout) {
@@ -138,6 +140,8 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
          .max_entries = GetShareBytes(kCacheIndexMemory) / kMaxIndexBytesPerEntry,
          .lock_timeout = lock_timeout,
          .is_shared = true,
+         .limit_grace_period = kLimitGracePeriod,
+         .is_restart = is_restart,
          .allows_direct_writes = allows_direct_writes,
          .file_system = file_system.get()});
   };
@@ -151,7 +155,7 @@ StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& director
         Quote(get_path(own_index)));
     own = open_writable_layer(++own_index, {});
   }
-  if (!own.ok() && !may_be_read_only) return own.status();
+  if (!own.ok() && !is_restart) return own.status();
   std::vector<std::unique_ptr<DiskCache>> layers;
   if (own.ok()) {
     layers.push_back(*std::move(own));

@@ -14,12 +14,12 @@ namespace zenith {
 // A process also reads what the other subdirectories held when it started. Those that no process
 // writes to count towards `max_bytes`, and new entries evict theirs first.
 //
-// With `may_be_read_only`, it also succeeds if no subdirectory can be written. With
-// `waits_for_lock`, it gives the daemon of an older version time to release the first one.
+// With `is_restart` (see DiskCacheOptions), it also succeeds if no subdirectory can be written.
+// With `waits_for_lock`, it gives the daemon of an older version time to release the first one.
 StatusOr<std::unique_ptr<DiskCache>> OpenWorkerCache(const std::string& directory,
                                                      uint64_t max_bytes,
                                                      bool allows_direct_writes = true,
-                                                     bool may_be_read_only = false,
+                                                     bool is_restart = false,
                                                      bool waits_for_lock = true);
 
 // True if a process that opens the cache in `directory` now would find the entry `hash`.

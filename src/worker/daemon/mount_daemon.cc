@@ -177,6 +177,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
   options.client.live_root = process.state().nodes.GetLiveRevision().root;
   options.client.signers = &process.state().signers;
   options.client.shared_record = &process.state().trust_record;
+  RaiseFileDescriptorLimit();  // For the segments of the cache.
   ZENITH_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client,
                           Client::Open(std::move(options.client)));
   const Revision first_revision = GetTargetRevision(*client);

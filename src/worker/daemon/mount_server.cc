@@ -48,6 +48,12 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
   SetResponseMemoryLimit(GetResponseMemoryBytes());
   state->omits_live_tree = options_.omits_live_tree;
   state->variant_digest = options_.variants.ComputeDigest();
+  // The previous daemon may have ended before it renewed their catalogs.
+  std::vector<Revision> revisions = context_.table().ListRevisions();
+  revisions.push_back(context_.table().GetLiveRevision());
+  for (const Revision& revision : revisions) {
+    if (IsResolved(revision)) client->RecordTreeUse(revision.root);
+  }
   if (options_.preload.process != nullptr) StartPreloading();
   loop_.Start(context_.table(), options_.fail_pending_requests);
   walk_thread_ = walks_.StartMonitor();
@@ -96,12 +102,8 @@ void MountServer::RunMaintenance() {
   revision.Set(static_cast<double>(live.number));
   inode_count.Set(static_cast<double>(context_.table().GetNodeCount()));
   root_shards_.StartLoads(live);
-  std::vector<ObjectRef> used_roots = {live.root};
-  for (const Revision& used : context_.table().ListRevisions()) {
-    if (IsResolved(used)) used_roots.push_back(used.root);
-  }
   if (const Revision target = GetTargetRevision(context_.client()); IsResolved(target))
-    context_.client().ScheduleCatalogRenewal(used_roots, target.root);
+    context_.client().ScheduleCatalogRenewal(target.root);
   if (policy_.NeedsUpdate() || live_tree_guard_.NeedsUpdate() ||
       context_.negatives().HasExcessEntries())
     ScheduleBackgroundWork();

@@ -12,7 +12,6 @@
 #include "worker/fuse/request_timeout.h"
 #include "worker/vfs/extended_attributes.h"
 #include "worker/vfs/file_reader.h"
-#include "worker/vfs/sparse_file.h"
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
@@ -52,6 +51,10 @@ bool IsOutdatedSymlink(const MountContext& context, const Node& node, const Requ
   if (node.kind != NodeKind::kFile) return false;
   const EntryPtr entry = context.GetTreeView(node, call).FindEntry(node.path).value_or(nullptr);
   return entry != nullptr && entry->is_symlink() && ComputeFileKey(node.path, *entry) != node.key;
+}
+
+bool IsFileHolderRequest(const Request& request, pid_t holder_pid) {
+  return holder_pid != 0 && static_cast<pid_t>(request.header().pid) == holder_pid;
 }
 
 void CountRequest(uint32_t opcode) {
@@ -109,8 +112,8 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
 }
 
 bool RequestDispatcher::IsOwnRequest(const Request& request) const {
-  const auto pid = static_cast<pid_t>(request.header().pid);
-  return (pid != 0 && pid == file_holder_pid_) || context_.preloader().IsOwnRequest(request);
+  return IsFileHolderRequest(request, file_holder_pid_) ||
+         context_.preloader().IsOwnRequest(request);
 }
 
 bool RequestDispatcher::IsPinnedRequest(const Request& request) {
@@ -214,6 +217,9 @@ void RequestDispatcher::ForgetBatch(const Request& request) {
 Status RequestDispatcher::HandleWithNode(const Request& request, const Node& node,
                                          RequestContext& call) {
   const uint32_t opcode = request.header().opcode;
+  // The file holder opens the files of all trees, and caches nothing new.
+  if (IsResolved(node.revision) && !IsFileHolderRequest(request, file_holder_pid_))
+    context_.client().RecordTreeUse(node.revision.root);
   if ((opcode == FUSE_READLINK || opcode == FUSE_GETATTR) &&
       IsOutdatedSymlink(context_, node, call)) {
     context_.channel().SendError(request, ESTALE);  // The kernel then looks the name up again.
@@ -236,9 +242,7 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
     case FUSE_READ:
       return ReadFileContent(context_, request, node, call);
     case FUSE_LSEEK:
-      return UseFileEntry(context_, node, call, [&](const EntryPtr& file, const Revision&) {
-        return SendSeekReply(context_.channel(), request, call.reader(), *file);
-      });
+      return SeekInFile(context_, request, node, call);
     case FUSE_GETXATTR:
     case FUSE_LISTXATTR:
       return AnswerAttributeRequest(context_, walks_, request, node, call);

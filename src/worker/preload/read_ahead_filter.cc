@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/file_descriptor.h"
@@ -18,6 +20,24 @@ bool ReadAheadFilter::CanRefuseReadAhead(const MountedTree& tree) {
     preloader_.SubmitGuess(std::move(task));
   }
   return has_test_passed_;
+}
+
+bool ReadAheadFilter::TryRefuseOnce(const Request& request, const MountedTree& tree) {
+  constexpr size_t kMaxRefusedRangeCount = 4096;
+  const auto read = request.GetArgument<fuse_read_in>();
+  if (!IsReadAhead(read)) return false;
+  if (CanRefuseReadAhead(tree)) return true;
+  const RefusedRange range{request.header().nodeid, read.offset, read.offset + read.size};
+  const auto contains_range = [&](const RefusedRange& refused) {
+    return refused.node_id == range.node_id && refused.begin_offset <= range.begin_offset &&
+           range.end_offset <= refused.end_offset;
+  };
+  const bool may_be_folio = std::has_single_bit(read.size) && read.offset % read.size == 0;
+  const MutexLock lock(mutex_);
+  if (may_be_folio && std::ranges::any_of(refused_ranges_, contains_range)) return false;
+  if (refused_ranges_.size() == kMaxRefusedRangeCount) refused_ranges_.pop_front();
+  refused_ranges_.push_back(range);
+  return true;
 }
 
 bool ReadAheadFilter::AcceptTestRead(const Request& request) {

@@ -9,6 +9,11 @@
 namespace zenith {
 namespace {
 
+// A tag record takes about 36 KiB, so all take less than 1% of a large cache.
+constexpr uint64_t kCacheBytesPerTagRecord = 4 * kMiB;
+constexpr uint64_t kMinTagRecordCount = 64;
+constexpr uint64_t kMaxTagRecordCount = 1024;  // A job's start may wait for their pruning.
+
 std::string GetTagDirectory(const std::string& directory, std::string_view name) {
   return fmt::format("{}/tags/{}", directory, ComputeHash(name));
 }
@@ -16,7 +21,7 @@ std::string GetTagDirectory(const std::string& directory, std::string_view name)
 // An installed mount stores there the ID that a pilot with its sources and tag has.
 std::string GetPilotIdPath(const std::string& directory) { return directory + "/trust/pilot-id"; }
 
-// A tag name has no slash, so this differs from every name of OpenTagRecord.
+// A tag name has no slash, so this differs from every name of SaveTagRecord.
 std::string GetFollowedName(const Manifest& manifest, const std::string& tag) {
   return manifest.repository_name + "/" + tag;
 }
@@ -53,8 +58,48 @@ std::string MountStateStore::GetFollowedDirectory(const Manifest& manifest) cons
   return GetTagDirectory(GetDirectories().mount, GetFollowedName(manifest, options_.tag));
 }
 
-TrustStore MountStateStore::OpenTagRecord(std::string_view name) const {
-  return OpenTrustStore(GetTagDirectory(GetDirectories().mount, name));
+Status MountStateStore::SaveTagRecord(std::string_view name,
+                                      const VerifiedManifest& manifest) const {
+  const std::string directory = GetDirectories().mount;
+  const std::string path = GetTagDirectory(directory, name);
+  if (!file_system_->GetFileInfo(path).ok()) PruneTagRecords(directory).IgnoreError();
+  return OpenTrustStore(path).Save(manifest);
+}
+
+Status MountStateStore::PruneTagRecords(const std::string& directory) const {
+  const uint64_t max_count = std::clamp(options_.cache_bytes / kCacheBytesPerTagRecord,
+                                        kMinTagRecordCount, kMaxTagRecordCount);
+  ZENITH_ASSIGN_OR_RETURN(const auto names, file_system_->ListDirectory(directory + "/tags"));
+  if (names.size() < max_count) return OkStatus();
+  struct Record {
+    int64_t mtime_ns = 0;
+    std::string path;
+    std::vector<std::string> file_paths;
+  };
+  std::vector<Record> records;
+  for (const std::string& name : names) {
+    Record record{.path = fmt::format("{}/tags/{}", directory, name)};
+    const auto file_names = file_system_->ListDirectory(record.path);
+    // A followed record has a number, and keeps its mount from going back.
+    const auto is_number = [](const std::string& text) { return ParseUint64(text).has_value(); };
+    if (!file_names.ok() || std::ranges::any_of(*file_names, is_number) ||
+        record.path == GetTagDirectory(directory, kAllTagsRecordName))
+      continue;
+    record.mtime_ns = file_system_->GetFileInfo(record.path).value_or(FileInfo()).mtime_ns;
+    for (const std::string& file_name : *file_names) {
+      const std::string& path = record.file_paths.emplace_back(record.path + "/" + file_name);
+      record.mtime_ns =
+          std::max(record.mtime_ns, file_system_->GetFileInfo(path).value_or(FileInfo()).mtime_ns);
+    }
+    records.push_back(std::move(record));
+  }
+  std::ranges::sort(records, std::greater(), &Record::mtime_ns);
+  for (size_t index = max_count / 4 * 3; index < records.size(); ++index) {
+    for (const std::string& path : records[index].file_paths)
+      file_system_->RemoveFile(path).IgnoreError();
+    file_system_->RemoveFile(records[index].path).IgnoreError();
+  }
+  return OkStatus();
 }
 
 std::optional<VerifiedManifest> MountStateStore::LoadTagRecord(

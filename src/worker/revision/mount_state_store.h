@@ -17,6 +17,9 @@
 
 namespace zenith {
 
+// The name of the tag record that serves all tags. No tag has this name.
+inline constexpr std::string_view kAllTagsRecordName = "/";
+
 // | Copy                              | Holds                            | Survives            |
 // | The cache's TrustStore            | the adopted manifest             | a power loss        |
 // | The cache's directory for the tag | the FollowedRecord               | a power loss        |
@@ -72,8 +75,9 @@ class MountStateStore {
   Status CheckManifestRecord() const { return manifest_writer_.CheckCacheRecord(); }
   Status CheckFollowedRecord() const { return followed_writer_.CheckCacheRecord(); }
 
-  // Returns the record of the manifest under which the tag `name` has last resolved.
-  TrustStore OpenTagRecord(std::string_view name) const;
+  // Records that the tag `name` has last resolved under `manifest`. If there are too many records,
+  // it removes those of the tags that jobs have used least recently.
+  Status SaveTagRecord(std::string_view name, const VerifiedManifest& manifest) const;
   // Returns the newest record of the tags `names` that `adopted` does not void. That of the
   // repository's first mount serves only if this mount has none.
   std::optional<VerifiedManifest> LoadTagRecord(std::span<const std::string_view> names,
@@ -87,6 +91,7 @@ class MountStateStore {
 
  private:
   RecordDirectories GetDirectories() const;
+  Status PruneTagRecords(const std::string& directory) const;
   std::string GetTrustDirectory() const { return GetDirectories().mount + "/trust"; }
   // Call before a write. Selects the directories again if the cache was emptied, after which
   // another mount or repository may have claimed them.

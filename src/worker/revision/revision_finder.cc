@@ -15,7 +15,6 @@ constexpr std::chrono::milliseconds kOfflineIndexTimeout{1000};
 constexpr std::chrono::seconds kTagRecordTimeout{3};
 constexpr std::chrono::milliseconds kWriteCheckInterval{250};
 constexpr std::chrono::seconds kAllTagsRecordTimeout{30};
-constexpr std::string_view kAllTagsRecordName = "/";  // No tag has this name.
 
 bool HasAnswer(const Status& refresh_status) {
   return refresh_status.ok() || absl::IsAborted(refresh_status);
@@ -165,7 +164,7 @@ Status RevisionFinder::SaveTagRecord(std::string_view name,
   const auto promise = std::make_shared<std::promise<Status>>();
   std::future<Status> result = promise->get_future();
   const auto save_record = [this, promise, manifest, tag = std::string(name)] {
-    const Status status = state_.OpenTagRecord(tag).Save(*manifest);
+    const Status status = state_.SaveTagRecord(tag, *manifest);
     if (!status.ok()) LogWarning("tag {} may not resolve offline: {}", Quote(tag), status);
     promise->set_value(status);
   };

@@ -51,14 +51,13 @@ void RevisionLog::KeepIfRewritten(const Record& old_record, const Record& new_re
 }
 
 void RevisionLog::CopyToKeptSlot(const ObjectRef& root) {
-  constexpr uint64_t kFirstSlot = 3 * kSlotCount;
   const MutexLock lock(mutex_);
   const auto found =
       std::find_if(records_by_slot_.rbegin(), records_by_slot_.rend(),
                    [&](const auto& item) { return item.second.revision.root == root; });
-  if (found == records_by_slot_.rend() || found->first >= kFirstSlot) return;
-  uint64_t oldest_slot = kFirstSlot;
-  for (uint64_t slot = kFirstSlot; slot < kFirstSlot + kSlotCount; ++slot) {
+  if (found == records_by_slot_.rend() || found->first >= kFirstKeptSlot) return;
+  uint64_t oldest_slot = kFirstKeptSlot;
+  for (uint64_t slot = kFirstKeptSlot; slot < kFirstKeptSlot + kSlotCount; ++slot) {
     if (!records_by_slot_.contains(slot)) return SetSlot(slot, found->second);
     if (records_by_slot_[slot].revision.number < records_by_slot_[oldest_slot].revision.number)
       oldest_slot = slot;
@@ -66,11 +65,26 @@ void RevisionLog::CopyToKeptSlot(const ObjectRef& root) {
   SetSlot(oldest_slot, found->second);
 }
 
-std::vector<Revision> RevisionLog::ListRevisions(const VerifiedManifest& adopted) const {
+std::vector<ObjectRef> RevisionLog::ListExpiringRoots() const {
+  std::vector<Revision> revisions;
+  const MutexLock lock(mutex_);
+  for (auto item = records_by_slot_.lower_bound(kFirstKeptSlot); item != records_by_slot_.end();
+       ++item)
+    revisions.push_back(item->second.revision);
+  std::ranges::sort(revisions, {}, &Revision::number);
+  std::vector<ObjectRef> roots;
+  for (size_t index = 0; index + kSlotCount / 4 * 3 < revisions.size(); ++index)
+    roots.push_back(revisions[index].root);
+  return roots;
+}
+
+std::vector<Revision> RevisionLog::ListRevisionsFromSlot(uint64_t first_slot,
+                                                         const VerifiedManifest& adopted) const {
   std::vector<Revision> revisions;
   const MutexLock lock(mutex_);
   for (const auto& [slot, record] : records_by_slot_) {
-    if (CompareManifests(adopted, *record.manifest) != ManifestOrder::kVoidsCurrent)
+    if (slot >= first_slot &&
+        CompareManifests(adopted, *record.manifest) != ManifestOrder::kVoidsCurrent)
       revisions.push_back(record.revision);
   }
   return revisions;

@@ -49,8 +49,16 @@ class RevisionLog {
     // The choice of a slot has to follow the load.
     disk_thread_.TrySubmit([this, root] { CopyToKeptSlot(root); });
   }
-  // Omits the records that the key list of `adopted` voids.
-  std::vector<Revision> ListRevisions(const VerifiedManifest& adopted) const;
+  // Returns the roots of the kept revisions that the next kSlotCount / 4 new ones will replace.
+  std::vector<ObjectRef> ListExpiringRoots() const;
+  // These two omit the records that the key list of `adopted` voids.
+  std::vector<Revision> ListRevisions(const VerifiedManifest& adopted) const {
+    return ListRevisionsFromSlot(0, adopted);
+  }
+  // Returns the third and fourth range.
+  std::vector<Revision> ListKeptRevisions(const VerifiedManifest& adopted) const {
+    return ListRevisionsFromSlot(2 * kSlotCount, adopted);
+  }
   // Returns nullopt unless a record has the root that the index of `adopted` would give `number`: a
   // later purge may have changed it.
   std::optional<Revision> FindRevision(const VerifiedManifest& adopted, uint64_t number) const;
@@ -64,6 +72,10 @@ class RevisionLog {
     std::shared_ptr<const VerifiedManifest> manifest;
   };
 
+  static constexpr uint64_t kFirstKeptSlot = 3 * kSlotCount;
+
+  std::vector<Revision> ListRevisionsFromSlot(uint64_t first_slot,
+                                              const VerifiedManifest& adopted) const;
   void AddRecord(uint64_t slot, const Record& record);
   void CopyToKeptSlot(const ObjectRef& root);
   void SetSlot(uint64_t slot, const Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -87,7 +87,8 @@ class RevisionTracker {
   FreshnessRecord freshness_;
   RevisionLog revision_log_;
   CatalogRenewer catalog_renewer_{catalogs_,
-                                  std::bind_front(&RevisionLog::KeepRevision, &revision_log_)};
+                                  std::bind_front(&RevisionLog::KeepRevision, &revision_log_),
+                                  std::bind_front(&RevisionLog::ListExpiringRoots, &revision_log_)};
 
   Mutex adoption_mutex_;  // Serializes adoptions.
   PublishedReplicaStore replica_store_ ABSL_GUARDED_BY(adoption_mutex_);

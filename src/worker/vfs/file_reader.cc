@@ -6,36 +6,24 @@
 
 #include "worker/content/file_reader.h"
 #include "worker/preload/content_counters.h"
+#include "worker/vfs/sparse_file.h"
 #include "worker/vfs/tuning.h"
 
 namespace zenith {
 namespace {
 
-// The key covers the content hash, so an inode never yields the bytes of another version.
-StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
-                                 const Revision& revision, const TreeReader& reader) {
-  ZENITH_ASSIGN_OR_RETURN(
-      EntryPtr entry,
-      context.GetTreeView(reader, revision, /*is_live=*/false).FindEntry(node.path));
-  if (entry == nullptr || entry->is_directory() || ComputeFileKey(node.path, *entry) != node.key) {
-    return NotFoundError("revision {} does not hold the open version of the file", revision.number);
+Status CheckRangeIsCached(const Client& client, const Entry& file, const TreeReader& cache_reader,
+                          uint64_t offset, uint64_t length) {
+  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
+                          cache_reader.GetExtents(file, offset, length));
+  for (const BlockRef& block : ListBlocks(extents)) {
+    if (!client.IsCached(block)) return UnavailableError("block {} is not cached", block.hash);
   }
-  return entry;
+  return OkStatus();
 }
 
-// Like FindFileEntry with `cache_reader`, but also fails unless the blocks of `range` are cached.
-StatusOr<EntryPtr> FindCachedFileEntry(const MountContext& context, const Node& node,
-                                       const Revision& revision, const TreeReader& cache_reader,
-                                       FileRange range) {
-  ZENITH_ASSIGN_OR_RETURN(EntryPtr entry, FindFileEntry(context, node, revision, cache_reader));
-  if (range.length == 0 || IsReservedPath(node.path)) return entry;
-  ZENITH_ASSIGN_OR_RETURN(const std::vector<FileExtent> extents,
-                          cache_reader.GetExtents(*entry, range.offset, range.length));
-  for (const BlockRef& block : ListBlocks(extents)) {
-    if (!context.client().IsCached(block))
-      return UnavailableError("block {} is not cached", block.hash);
-  }
-  return entry;
+bool IsOutage(const MountContext& context, const RequestContext& call) {
+  return !context.client().IsOnline() || call.loads().HasTransientFailure();
 }
 
 // Returns the revisions, other than its own, through which a process may have reached `node`: the
@@ -144,21 +132,34 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
 
 }  // namespace
 
+// The key covers the content hash, so an inode never yields the bytes of another version.
+StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
+                                 const Revision& revision, const TreeReader& reader) {
+  ZENITH_ASSIGN_OR_RETURN(
+      EntryPtr entry,
+      context.GetTreeView(reader, revision, /*is_live=*/false).FindEntry(node.path));
+  if (entry == nullptr || entry->is_directory() || ComputeFileKey(node.path, *entry) != node.key) {
+    return NotFoundError("revision {} does not hold the open version of the file", revision.number);
+  }
+  return entry;
+}
+
 Status UseFileEntry(MountContext& context, const Node& node, RequestContext& call,
                     absl::FunctionRef<Status(const EntryPtr& file, const Revision& revision)> use,
-                    FileRange range) {
+                    CacheCheck check_cache) {
   const TreeReader cache_reader = context.client().MakeCacheReader(call.loads());
   StatusOr<EntryPtr> entry = FindFileEntry(context, node, node.revision, cache_reader);
   if (IsPending(entry.status())) return entry.status();
   // If all lookups have found the same blocks, another revision has nothing else to offer.
   const bool may_differ = !entry.ok() || ComputeLayoutDigest(**entry) != node.layout_digest;
   // An earlier mount may have cached the file under a revision that has it in other blocks.
-  const bool is_outage = !context.client().IsOnline() || call.loads().HasTransientFailure();
+  const bool is_outage = IsOutage(context, call);
   if (may_differ || is_outage) {
     Status use_status = UnavailableError("no revision has cached the range");
     const auto use_if_cached = [&](const Revision& revision) -> Status {
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr cached,
-                              FindCachedFileEntry(context, node, revision, cache_reader, range));
+                              FindFileEntry(context, node, revision, cache_reader));
+      ZENITH_RETURN_IF_ERROR(check_cache(*cached, cache_reader));
       use_status = use(cached, revision);
       return OkStatus();
     };
@@ -202,22 +203,55 @@ Status UseFileEntry(MountContext& context, const Node& node, RequestContext& cal
                     fmt::format("revision {} has been garbage-collected", node.revision.number));
 }
 
+Status SeekInFile(MountContext& context, const Request& request, const Node& node,
+                  RequestContext& call) {
+  const auto argument = request.GetArgument<fuse_lseek_in>();
+  const auto check_cache = [&](const Entry& file, const TreeReader& cache_reader) {
+    return FindSeekOffset(cache_reader, file, argument.offset, argument.whence).status();
+  };
+  const auto send_reply = [&](const EntryPtr& file, const Revision&) -> Status {
+    ZENITH_ASSIGN_OR_RETURN(const std::optional<uint64_t> offset,
+                            FindSeekOffset(call.reader(), *file, argument.offset, argument.whence));
+    if (offset) {
+      context.channel().SendReply(request, GetStructureBytes(fuse_lseek_out{*offset}));
+    } else {
+      context.channel().SendError(request, ENXIO);
+    }
+    return OkStatus();
+  };
+  return UseFileEntry(context, node, call, send_reply, check_cache);
+}
+
 Status ReadFileContent(MountContext& context, const Request& request, const Node& node,
                        RequestContext& call) {
   const auto argument = request.GetArgument<fuse_read_in>();
   constexpr uint32_t kExecOpenFlag = 0x20;  // __FMODE_EXEC, which no user-space header defines.
-  const auto read_file = [&](const EntryPtr& file, const Revision& revision) {
+  const auto check_cache = [&](const Entry& file, const TreeReader& cache_reader) {
+    if (IsReservedPath(node.path)) return OkStatus();
+    return CheckRangeIsCached(context.client(), file, cache_reader, argument.offset, argument.size);
+  };
+  const auto read_file = [&](const EntryPtr& file, const Revision& revision) -> Status {
     Access read = MakeAccess(Access::Kind::kRead, request, node, file);
     read.tree = {revision, node.is_live() && revision == node.revision};
     read.offset = std::min<uint64_t>(argument.offset, file->size);
     read.length = std::min<uint64_t>(argument.size, file->size - read.offset);
     read.is_executed = (argument.flags & kExecOpenFlag) != 0;
     read.is_direct = (argument.flags & O_DIRECT) != 0;
+    // A READ locks all its pages while it waits. After the refusal, the kernel asks for each page
+    // that a program needs, which may be cached.
+    if (IsReadAhead(argument) && IsOutage(context, call)) {
+      const Status status = check_cache(*file, context.client().MakeCacheReader(call.loads()));
+      if (IsPending(status)) return status;
+      if (!status.ok() && context.read_ahead_filter().TryRefuseOnce(request, read.tree)) {
+        context.channel().SendError(request, EPERM);
+        return OkStatus();
+      }
+    }
     if (!IsReservedPath(node.path)) return ReadPublishedFile(context, request, node, call, read);
     ReadReservedFile(context, request, read);
     return OkStatus();
   };
-  return UseFileEntry(context, node, call, read_file, {argument.offset, argument.size});
+  return UseFileEntry(context, node, call, read_file, check_cache);
 }
 
 }  // namespace zenith

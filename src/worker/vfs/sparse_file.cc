@@ -2,9 +2,6 @@
 
 #include <unistd.h>
 
-#include <cerrno>
-#include <optional>
-
 namespace zenith {
 namespace {
 
@@ -33,10 +30,8 @@ uint64_t CountAllocatedSectors(const Entry& entry) {
   return (byte_count + kSectorBytes - 1) / kSectorBytes;
 }
 
-Status SendSeekReply(const Channel& channel, const Request& request, const TreeReader& reader,
-                     const Entry& file) {
-  const uint64_t offset = request.GetArgument<fuse_lseek_in>().offset;
-  const uint32_t whence = request.GetArgument<fuse_lseek_in>().whence;
+StatusOr<std::optional<uint64_t>> FindSeekOffset(const TreeReader& reader, const Entry& file,
+                                                 uint64_t offset, uint32_t whence) {
   std::optional<uint64_t> result = FindInExtents(file.extents, 0, offset, whence);
   // The files in `.zenith` have data, but no extents.
   if (file.extents.empty() && file.extent_pages.empty() && whence == SEEK_DATA &&
@@ -51,12 +46,7 @@ Status SendSeekReply(const Channel& channel, const Request& request, const TreeR
     position += page.length;
   }
   if (!result && whence == SEEK_HOLE && offset < file.size) result = file.size;
-  if (result) {
-    channel.SendReply(request, GetStructureBytes(fuse_lseek_out{*result}));
-  } else {
-    channel.SendError(request, ENXIO);
-  }
-  return OkStatus();
+  return result;
 }
 
 }  // namespace zenith

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "catalog/tree_reader.h"
-#include "worker/fuse/channel.h"
 
 namespace zenith {
 
@@ -12,8 +12,8 @@ namespace zenith {
 // fetch, so such a file gets one sector less than its size, which makes cp and tar search for them.
 uint64_t CountAllocatedSectors(const Entry& entry);
 
-// Answers LSEEK, for SEEK_DATA or SEEK_HOLE. Sends the reply unless it returns an error.
-Status SendSeekReply(const Channel& channel, const Request& request, const TreeReader& reader,
-                     const Entry& file);
+// Returns the result of lseek with `whence` SEEK_DATA or SEEK_HOLE, or nullopt for ENXIO.
+StatusOr<std::optional<uint64_t>> FindSeekOffset(const TreeReader& reader, const Entry& file,
+                                                 uint64_t offset, uint32_t whence);
 
 }  // namespace zenith

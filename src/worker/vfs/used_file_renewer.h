@@ -10,9 +10,9 @@ namespace zenith {
 
 // The disk cache sees no read that the page cache answers, so it would evict the most used files
 // first. While it fills, this class sets a one-shot inotify watch on each file with cached pages.
-// After the next eighth of the capacity, it renews the blocks of the files whose watch has fired
-// (journal/disk-cache.md). No program waits for it. All methods but IsRoundDue block, and belong to
-// one thread.
+// After the next eighth of the bytes or entries, it renews the blocks of the files whose watch has
+// fired (journal/disk-cache.md). No program waits for it. All methods but IsRoundDue block, and
+// belong to one thread.
 class UsedFileRenewer {
  public:
   explicit UsedFileRenewer(MountContext* context) : context_(*context) {}
@@ -30,11 +30,13 @@ class UsedFileRenewer {
   // True if `zenith prefetch` has read during this round. Copies would evict what it has stored.
   bool IsCacheBeingWarmed() const;
   // Returns the bytes that the disk cache has copied.
-  uint64_t RenewFile(const NodeKey& key, uint64_t max_bytes) const;
+  uint64_t RenewFile(const NodeKey& key, const std::vector<Revision>& kept_revisions,
+                     uint64_t max_bytes) const;
 
   MountContext& context_;
-  std::atomic<uint64_t> round_start_bytes_ = 0;  // Of DiskCacheUsage::written_bytes.
-  uint64_t round_start_warming_count_ = 0;       // Of MountContext::warming_read_count.
+  std::atomic<uint64_t> round_start_bytes_ = 0;        // Of DiskCacheUsage::written_bytes.
+  std::atomic<uint64_t> round_start_entry_count_ = 0;  // Of its added_entry_count.
+  uint64_t round_start_warming_count_ = 0;             // Of MountContext::warming_read_count.
   UseWatches watches_;
 };
 
