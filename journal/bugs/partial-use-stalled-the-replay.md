@@ -14,6 +14,10 @@
 
 **Fix.** That limit applies only to a position over 32 MiB ahead. Factors of 4 and 8 still stalled. Six jobs under 256 MiB sent as many `READ`s without any limit as with it, and a job of 190,000 files on an unlimited mount is unchanged.
 
-**What remains** comes with the lookahead of a thirty-second of the limit. A sixteenth had no slow run in four, but costs the six jobs 36,000 to 46,000 `READ`s instead of 29,000 to 32,000.
+**The remaining stall** came with the lookahead of a thirty-second of the limit. A sixteenth had no slow run in four, but costs the six jobs 36,000 to 46,000 `READ`s instead of 29,000 to 32,000.
 
-**Test.** `PrefetchExecutorTest.OneReadAtTheEndOfAShortLookaheadConsumesIt`.
+Once the job had overtaken its replay, each miss freed only its own size of the lookahead, and the urgent stream spent that on the skipped files. The ordered stream never ran again.
+Now a fetch on demand in the order of the leading trace shows that nothing is ahead of the job, and the lookahead becomes 0. Twelve runs then had 57 to 110 misses.
+A first attempt required the missed unit to wait in the executor. It still stalled in 2 of 13 runs, because the job had passed those units too.
+
+**Tests.** `PrefetchExecutorTest.OneReadAtTheEndOfAShortLookaheadConsumesIt` and `OnlyAFetchInTheOrderOfTheTraceEndsTheLookahead`.

@@ -158,7 +158,7 @@ void JobPlanner::HandleQueuedAccesses() {
 
 void JobPlanner::HandleAccess(const Access& access, uint64_t fetch_cost_bytes) {
   MutexLock lock(mutex_);
-  replay_.RecordFetch(fetch_cost_bytes);
+  if (fetch_cost_bytes > 0) replay_.RecordFetch(MakeStep(access), fetch_cost_bytes);
   if (access.kind == Access::Kind::kRead && !is_running_job_) {
     if (!first_read_) first_read_ = MakeStep(access);
     is_running_job_ = (access.entry->mode & 0111) != 0 || access.path != first_read_->path;

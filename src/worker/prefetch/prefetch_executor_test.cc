@@ -136,6 +136,32 @@ TEST_F(PrefetchExecutorTest, TwoDistantMissesFetchABoundedPrefixOfTheTracedCatal
   pool_.WaitUntilIdle();
 }
 
+TEST_F(PrefetchExecutorTest, OnlyAFetchInTheOrderOfTheTraceEndsTheLookahead) {
+  Trace trace;
+  for (int index = 0; index < 20'000; ++index)
+    trace.steps.push_back({fmt::format("absent/{}", index), kMiB, 0, kMiB});
+  FileReader files(*blocks_, *catalogs_, block_cache_);
+  const PrefetchContext context(*fetcher_, *catalogs_, files, *executor_, errors_, pool_);
+  JobReplay replay(context, {client_->GetAdoptedRevision()}, PrefetchTarget::kWorker);
+  replay.SetRoomCallback([] {});
+  replay.AddTraces(std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet({{trace}})},
+                                                   TraceOrigin::kLearned));
+  replay.StartContent();
+  Profile inferred_steps;
+  for (const size_t index : {0, 3}) replay.ObserveStep(trace.steps[index], inferred_steps);
+  replay.budget()->Spend({.content_bytes = 8 * kMiB});
+  replay.RecordFetch({"untraced", kMiB, 0, kMiB}, kMiB);
+  EXPECT_EQ(replay.budget()->GetLookaheadBytes(), 7 * kMiB);
+  replay.RecordFetch(trace.steps[6], kMiB);
+  EXPECT_EQ(replay.budget()->GetLookaheadBytes(), 0);
+
+  replay.ObserveStep(trace.steps[16'000], inferred_steps);
+  replay.budget()->Spend({.content_bytes = 8 * kMiB});
+  replay.RecordFetch(trace.steps[8000], kMiB);
+  EXPECT_EQ(replay.budget()->GetLookaheadBytes(), 7 * kMiB);
+  pool_.WaitUntilIdle();
+}
+
 TEST_F(PrefetchExecutorTest, AdjacentBlocksShareARequestAndAreFetchedOnce) {
   std::vector<PrefetchStep> steps;
   for (const uint64_t index : {3, 1, 2, 1, 0})

@@ -67,6 +67,11 @@ void WasteBudget::Confirm(Cost cost, uint64_t position, uint64_t max_advance_byt
   reached_position_ = std::max(reached_position_, position);
 }
 
+void WasteBudget::SkipLookahead() {
+  const MutexLock lock(mutex_);
+  reached_position_ = end_position_;
+}
+
 void WasteBudget::RecordMiss(Cost cost) {
   const MutexLock lock(mutex_);
   missed_fetch_bytes_ += cost.fetch_bytes;

@@ -57,6 +57,8 @@ class WasteBudget {
   void Confirm(Cost cost, uint64_t position, uint64_t max_advance_bytes = Limits::kUnlimitedBytes);
   // The job reads `cost`, which no prediction has delivered.
   void RecordMiss(Cost cost);
+  // The job has passed everything that was spent, so none of it is lookahead. Refunds nothing.
+  void SkipLookahead();
 
  private:
   const std::shared_ptr<WasteBudget> parent_;

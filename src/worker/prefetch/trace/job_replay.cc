@@ -150,6 +150,17 @@ bool JobReplay::ObserveStep(const ProfileStep& step, Profile& inferred_steps) {
   return is_traced;
 }
 
+void JobReplay::RecordFetch(const ProfileStep& read, uint64_t cost_bytes) {
+  budget_->RecordMiss({cost_bytes});
+  // On a slow link every job overtakes its replay, whose bytes would only delay it.
+  const Release* release = context_.fetcher().IsLinkSlow() ? nullptr : FindRelease(read);
+  if (release == nullptr) return;
+  // The job has overtaken the replay of its order. If it skips files, its reads alone would never
+  // free the lookahead as fast as it advances.
+  const auto [begin, end] = release->traces->FindUnits(read);
+  if (begin != end && release->replay.IsInFollowedOrder(begin)) budget_->SkipLookahead();
+}
+
 void JobReplay::ObserveUntracedStep(const ProfileStep& step) {
   if (!IsFileStart(step)) return;
   for (Release& release : releases_) {

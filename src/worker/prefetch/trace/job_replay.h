@@ -45,8 +45,8 @@ class JobReplay {
   // Like ObserveStep, for the reads of preloaded units of `traces`.
   void ObserveHiddenReads(const ReleaseTraces& traces, std::span<const HiddenAccess> reads,
                           Profile& inferred_steps);
-  // The job fetches blocks of this cost on demand.
-  void RecordFetch(uint64_t cost_bytes) { budget_->RecordMiss({cost_bytes}); }
+  // The job fetches blocks of this cost on demand, for `read`. Call before ObserveStep.
+  void RecordFetch(const ProfileStep& read, uint64_t cost_bytes);
   // Submits predictions until the streams' queues are full.
   void Refill();
 

@@ -55,6 +55,12 @@ class TraceReplay {
   // Returns the available bytes of `budget` that predictions of `kind` must leave unspent.
   uint64_t GetReservedBytes(Kind kind, const WasteBudget& budget) const;
 
+  // True if the leading trace holds `unit`, and the job follows the order of that trace.
+  bool IsInFollowedOrder(uint32_t unit) const {
+    const int leader = ranking_.leader();
+    return !IsUnordered() && ranking_.IsInOrder(leader) &&
+           (model_.units()[unit].traces >> leader & 1) != 0;
+  }
   // Returns the next chunk, or nothing. No unit is returned twice.
   std::vector<uint32_t> TakeChunk(Kind kind);
   // Returns the units further ahead whose packs should cross the WAN now.
