@@ -164,3 +164,18 @@ def test_new_replica_confirms_after_a_restart_before_its_first_admission(cluster
         replica.restart().restart()
         relay.intercept = lambda _, forward: forward()
         publish(cluster, "first")
+
+
+def test_standby_takes_over_if_restarted_replicas_cannot_fetch_from_the_origin(
+        cluster, start_standby):  # noqa: F811
+    port = find_free_port()
+    cluster.origin = create_origin(cluster, [f"http://127.0.0.1:{port}"]).start()
+    with FaultRelay(cluster.origin.port) as upstream:
+        replica = cluster.start_replica(upstreams=[upstream], port=port)
+        standby = start_standby()
+        publish(cluster, "first")
+        upstream.is_cut = True
+        wait_for_voters([replica.restart()])
+        shorten_timeout(standby)
+        wait_until_ready(standby)
+        publish_to_origins(cluster, [standby], "second", {"file": "second"})

@@ -221,7 +221,8 @@ class ReplicaServerImpl final : public ReplicaServer {
         .has_reached_origin = progress.has_reached_origin,
         .has_reached_copy = progress.has_reached_copy,
         .has_fresh_timestamp = service_.timestamps().HasFreshTimestamp(),
-        .is_origin_unreachable = progress.is_origin_unreachable};
+        .is_origin_unreachable = progress.is_origin_unreachable,
+        .unreachable_urls = progress.unreachable_urls};
     for (const PeerStatus& upstream : progress.upstreams) {
       if (upstream.error.empty()) polled.working_urls.push_back(upstream.url);
     }

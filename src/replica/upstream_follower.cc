@@ -65,17 +65,26 @@ FollowerProgress UpstreamFollower::GetProgress() const {
   progress.origin_url = origin_url_;
   progress.has_reached_copy = has_reached_copy_;
   const MonotonicTime now = GetMonotonicTime();
+  std::string serving_origin_url;
   for (const Upstream& upstream : upstreams_) {
     if (std::ranges::count(urls, upstream.status.url) == 0) continue;
     progress.has_tried_every_upstream &= upstream.has_been_tried;
-    progress.is_origin_unreachable |=
-        upstream.status.url == origin_url_ && !upstream.has_served_manifest;
+    if (upstream.has_been_tried && !upstream.has_served_manifest) {
+      progress.unreachable_urls.push_back(upstream.status.url);
+    } else if (upstream.is_origin) {
+      serving_origin_url = upstream.status.url;
+    }
     // An upstream causes no lag once `reached_revision_` covers its revision, whichever upstream
     // delivered that.
     if (upstream.lag_start_time && upstream.status.revision > reached_revision_) {
       progress.lag = std::max<Duration>(progress.lag, now - *upstream.lag_start_time);
     }
     progress.upstreams.push_back(upstream.status);
+  }
+  if (std::ranges::count(progress.unreachable_urls, origin_url_) > 0) {
+    // A former origin may have answered last, during its successor's long poll.
+    progress.is_origin_unreachable = serving_origin_url.empty();
+    if (!serving_origin_url.empty()) progress.origin_url = serving_origin_url;
   }
   return progress;
 }
@@ -114,14 +123,15 @@ StatusOr<uint64_t> UpstreamFollower::SyncToResponse(size_t index,
   MutexLock lock(mutex_);
   Upstream& upstream = upstreams_[index];
   upstream.status.revision = manifest.revision;
-  upstream.has_served_manifest = true;
+  const bool was_unreachable = !std::exchange(upstream.has_served_manifest, true);
   const bool is_origin = response.headers.Get(kRoleHeader) == kOriginRole;
+  upstream.is_origin = is_origin;
   if (is_origin) origin_url_ = upstream.status.url;
   if (!upstream.lag_start_time) upstream.lag_start_time = GetMonotonicTime();
   const std::stop_token cancel_token = sync_stop_source_.get_token();
   lock.unlock();
   // The sync may outlast a standby's timeout.
-  if (is_origin) on_progress_();
+  if (is_origin || was_unreachable) on_progress_();
   std::vector<std::string> urls = list_.ListUrls();
   const size_t source_index = std::ranges::find(urls, GetUrl(index)) - urls.begin();
   if (source_index == urls.size()) urls.push_back(GetUrl(index));

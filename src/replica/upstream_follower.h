@@ -30,8 +30,10 @@ struct FollowerProgress {
   // replica, or any server that does not prove its response fresh, such as a static one.
   bool has_reached_origin = false;
   bool has_reached_copy = false;
-  std::string origin_url;              // The upstream that has last answered as an origin, if any.
+  // The upstream that has last answered as an origin, if any. One that still does takes precedence.
+  std::string origin_url;
   bool is_origin_unreachable = false;  // The last poll of `origin_url` has returned no manifest.
+  std::vector<std::string> unreachable_urls;  // All those with such a poll.
   Duration lag{0};  // For how long an upstream has offered a manifest that is not yet stored.
   std::vector<PeerStatus> upstreams;
 };
@@ -42,7 +44,7 @@ struct FollowerProgress {
 class UpstreamFollower {
  public:
   // `on_progress` runs after each poll and the sync that it caused, and before a sync with an
-  // origin.
+  // origin or with an upstream that was unreachable.
   UpstreamFollower(Synchronizer* synchronizer, TimestampStore* timestamps, HttpClient* http,
                    UpstreamList* list, std::string own_instance, Duration sync_interval,
                    std::function<void()> on_progress, std::stop_token stop_token);
@@ -62,6 +64,7 @@ class UpstreamFollower {
     bool has_been_tried = false;
     bool is_poll_requested = false;
     bool has_served_manifest = false;  // In response to the last poll.
+    bool is_origin = false;            // According to its last manifest.
     std::optional<MonotonicTime> lag_start_time;
     LogThrottle log_throttle;  // Only the upstream's own thread uses it.
   };

@@ -145,6 +145,7 @@ struct UpstreamsPolled {
   bool has_reached_copy = false;
   bool has_fresh_timestamp = false;    // The origin has vouched for a stored head since the start.
   bool is_origin_unreachable = false;  // The upstream that has last answered as an origin.
+  ReplicaUrls unreachable_urls;        // Their last poll has returned no manifest.
 };
 
 using Event =

@@ -92,7 +92,8 @@ void ExtendEpoch(OriginState& state, Transition& transition) {
 }
 
 // Only a quorum can extend the epoch beyond the proposal of an origin whose start has failed. If
-// that proposal leaves no quorum, a new recovery replaces it.
+// that proposal leaves no quorum, a new recovery replaces it, or yields to it if a standby can take
+// over.
 bool IsBlockedByFailedStart(OriginState& state, MonotonicTime now) {
   LeaderState& leader = state.leader;
   size_t response_count = 0;
@@ -199,13 +200,8 @@ void RecordReplicaStatus(OriginState& state, Transition& transition, StatusRecei
     replica.first_later_request_id = state.core.next_request_id;
     replica.is_successor_ruled_out = false;
   }
-  // The standby of an unestablished epoch may have failed. This origin then takes over in turn.
-  const bool is_blocked_by_standby =
-      IsDemotedBy(state, status) &&
-      transition.now() - leader.quorum_time > 2 * state.config.takeover_timeout;
   if (status.epoch && status.epoch->id != leader.epoch.id &&
-      status.epoch->limit > leader.epoch.replaceable_limit &&
-      (status.epoch->IsEstablished() || is_blocked_by_standby)) {
+      status.epoch->limit > leader.epoch.replaceable_limit && status.epoch->IsEstablished()) {
     YieldToSuccessor(state, transition, replica.url, status);
   } else if (!had_unverified_majority && HasUnverifiedMajority(leader)) {
     transition.Log(LogLevel::kError, kUnverifiedMajorityWarning);

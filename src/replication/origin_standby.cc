@@ -74,13 +74,12 @@ std::vector<const NodeResponse*> ListLaterEpochHolders(const OriginState& state)
   return holders;
 }
 
-// Whether the `holders` of a later epoch have all restarted before it was established. Its standby
-// has then confirmed nothing, and no standby can take over for lack of voters.
+// Whether the `holders` of a later epoch have only its proposal, and too few voters are left for
+// any standby to take over. The standby of that epoch has then confirmed nothing.
 bool IsInterruptedTakeover(const OriginState& state, std::span<const NodeResponse* const> holders) {
   const auto has_only_proposal = [](const NodeResponse* holder) {
     const NodeStatus& status = holder->status;
-    return !status.is_voter && !status.epoch->IsEstablished() &&
-           status.revision < status.epoch->first_revision;
+    return !status.epoch->IsEstablished() && status.revision < status.epoch->first_revision;
   };
   const auto may_have_confirmed = [&](const NodeResponse& response) {
     const std::optional<Epoch>& epoch = response.status.epoch;
@@ -88,6 +87,8 @@ bool IsInterruptedTakeover(const OriginState& state, std::span<const NodeRespons
            (epoch && epoch->IsEstablished() && epoch->limit > state.recovery->own_epoch->limit);
   };
   return state.is_intact && state.recovery->own_epoch &&
+         !HasQuorumInEach(state.recovery->lists.ListPrevious(), state.recovery->query.responses,
+                          HasVoterMajority) &&
          std::ranges::all_of(holders, has_only_proposal) &&
          std::ranges::none_of(state.recovery->query.responses, may_have_confirmed);
 }

@@ -41,6 +41,20 @@ void RecordHeartbeat(ReplicaState& state, const HeartbeatReceived& heartbeat, Mo
   state.heartbeat_time = now;
 }
 
+// A process that has never reached the origin cannot tell which upstream that is, but no sibling
+// is.
+bool IsCutOffFromOrigin(const ReplicaState& state) {
+  const UpstreamsPolled& upstreams = state.upstreams;
+  ReplicaUrls urls = upstreams.urls;
+  std::erase_if(urls, [&](const std::string& url) {
+    return std::ranges::count(state.core.record.replica_urls, url) > 0;
+  });
+  return upstreams.is_origin_unreachable ||
+         (!urls.empty() && std::ranges::all_of(urls, [&](const std::string& url) {
+           return std::ranges::count(upstreams.unreachable_urls, url) > 0;
+         }));
+}
+
 void BeginAttempt(ReplicaState& state, const Transition& transition) {
   state.attempt = {
       .own_status = {.instance = state.config.instance, .revision = transition.GetHeadRevision()},
@@ -198,7 +212,7 @@ Output HandleEvent(ReplicaState& state, Event event, const Environment& environm
   } else if (auto* polled = std::get_if<UpstreamsPolled>(&event)) {
     state.upstreams = std::move(*polled);
     state.has_new_progress |= state.admitted_urls || state.upstreams.has_reached_origin;
-    if (!state.upstreams.is_origin_unreachable) {
+    if (!IsCutOffFromOrigin(state)) {
       state.origin_failure_time.reset();
     } else if (!state.origin_failure_time) {
       state.origin_failure_time = transition.now();

@@ -260,6 +260,26 @@ TEST(SimulationTest, ReplacedOriginHeedsTheLastCopyOfAProposal) {
   EXPECT_EQ(simulation.violation(), "");
 }
 
+// Two replicas restart after each step of the takeover in turn, and the origin returns.
+TEST(SimulationTest, PublishingResumesAfterAnInterruptedTakeover) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  Simulation start = RunChoices(scenario, {{kCrash}});
+  start.RunFor(kDefaultTakeoverTimeout - 3s);
+  const MonotonicTime deadline = start.now() + kDefaultTakeoverTimeout;
+  while (start.RunStep(deadline) && !start.IsAvailable(1)) {
+    Simulation simulation = start;
+    for (const int node : {3, 4, 0}) simulation.Apply({kRestart, node});
+    simulation.RunFor(1min);
+    const int origin = simulation.IsAvailable(0) ? 0 : 1;
+    ASSERT_TRUE(simulation.IsAvailable(origin));
+    simulation.Apply({kPublish, origin});
+    simulation.RunFor(5s);
+    ASSERT_EQ(simulation.violation(), "");
+    ASSERT_EQ(simulation.GetConfirmedCount(), 2);
+  }
+  EXPECT_TRUE(start.IsAvailable(1));
+}
+
 // The replicas restart after each step of the first start in turn.
 TEST(SimulationTest, NewReplicasConfirmAfterRestartsAtAnyTime) {
   const Scenario scenario;

@@ -123,6 +123,7 @@ void Simulation::PollUpstreams(int index) {
   UpstreamsPolled& progress = node.progress;
   progress.urls.clear();
   progress.working_urls.clear();
+  progress.unreachable_urls.clear();
   node.upstreams.clear();
   // Each replica follows the origins and its neighbor. Only an offer names a standby.
   const int neighbor = index + 1 < std::ssize(nodes_) ? index + 1 : scenario_->origin_count;
@@ -141,6 +142,7 @@ void Simulation::PollUpstreams(int index) {
         CanReach(index, other) && CanReach(other, index) && upstream.resume_time <= now_ &&
         (upstream.origin ? upstream.origin->is_serving : IsServing(*upstream.replica)) &&
         !upstream.disk.head->is_forged;
+    if (!serves) progress.unreachable_urls.push_back(url);
     if (url == node.origin_url) progress.is_origin_unreachable = !serves;
     if (serves && upstream.origin) {
       node.origin_url = url;
