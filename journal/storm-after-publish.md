@@ -97,3 +97,15 @@ The job's extra CPU time is [explained on one processor only](preloaded-names.md
 
 **Question,** written before the run. Is [the fast link that counts as slow](bugs/fast-link-counts-as-slow.md) what stalled one proxy's push in the storms at adoption, and does its fix end that? On one machine,
 storms of the same job never stalled, even with the push delayed by 2 s. So this needs the jitter of separate machines; 16 workers are enough to run all four variants.
+
+**Answer: the logs show the cause, but these storms did not stall with either program.** The method is that above, with the storm at the publish's end. "Before" is 4ff370ce, and "after" is that with the
+estimator of 91c05ebf. Every storm began from the same saved servers. No job failed.
+
+| Program | Half, 90%, last, s |
+|---|---|
+| Before | 8.7, 16.5, 21.0; 10.4, 23.0, 23.6; 9.5, 14.6, 16.1; 8.6, 15.0, 15.6; 9.1, 15.8, 16.9; 9.1, 17.1, 17.9 |
+| After, alternating with the last two of those | 9.9, 17.2, 17.7; 8.4, 17.3, 18.1; 8.8, 22.6, 26.6 |
+
+- In two of the six storms before, the second proxy's estimate fell to 8.2 and 4.9 MB/s as the storm began. A link is slow below about 6.7. In the second, a higher sample followed a second later.
+- In one storm after, it fell to 4.3 MB/s for 0.4 s. The wait for the storm's first byte had completed a sample from 37 s earlier, so the old samples are now dropped before that. This last change has only its unit test.
+- So a storm at the publish's end takes as long as a later one, unless the link is misjudged. That this caused the three stalls on 40 machines fits their rate and their single proxy, but they have no such log.

@@ -1,6 +1,7 @@
 """Traces on their way from a job to the origin, and back to the proxies of every site."""
 
 import contextlib
+import http.client
 import random
 import re
 import shutil
@@ -88,6 +89,36 @@ def test_a_site_fetches_the_successor_of_what_it_ran_also_after_restarts(site):
     read_files(mount, "app/v2")
     wait_for_loaded_traces(mount, "/app/v2")
     assert proxy.get_metric(PUSHED_READ_BYTES) == push["total_bytes"]
+
+
+def test_inspecting_traces_starts_no_push(site):
+    other_proxy = site.start_proxy()
+    report_job(site, site.proxies[0])
+    other_proxy.restart()
+    mount = site.start_mount("--no-prefetch", proxies=[other_proxy])
+    wait_until(lambda: "/app/v1" in run_zenith("profile", "list", mount.path).stdout)
+    assert list_pushes(other_proxy) == {}
+
+
+def test_an_evicted_push_is_not_complete_until_a_job_has_repeated_it(site):
+    proxy = site.start_proxy("--cache-size=32M", "--push-budget=1G")
+    report_job(site, proxy)
+    filler = {f"file{index}": random.Random(index).randbytes(4 << 20) for index in range(24)}
+    site.publish(filler, "/filler")
+    mount = site.start_mount("--no-trace-reports", "--no-prefetch", proxies=[proxy])
+    assert all((mount.path / "filler" / name).read_bytes() == filler[name] for name in filler)
+    wait_until(lambda: list_pushes(proxy)["/app/v1"]["state"] == "evicted", "the eviction")
+    bundle = list_pushes(proxy)["/app/v1"]["bundle"]
+    url = f"{site.replicas[0].url}/objects/{bundle[:2]}/{bundle[2:]}"
+
+    def request_traces():
+        """Like a job. A push is repeated only 2 s after its start."""
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.port)) as connection:
+            connection.request("GET", url)
+            connection.getresponse().read()
+        return list_pushes(proxy)["/app/v1"]["state"] == "complete"
+
+    wait_until(request_traces, "the repeated push")
 
 
 def test_a_proxy_pushes_the_same_path_in_two_repositories(site, tmp_path):

@@ -38,6 +38,7 @@ StatusOr<MountedPath> LocateSourceMount(const BrowseOptions& options) {
 StatusOr<std::unique_ptr<RepositoryBrowser>> OpenWithProxies(FetcherOptions fetch,
                                                              const PublicKey& trusted_root) {
   ZENITH_RETURN_IF_ERROR(ResolveProxies(fetch, trusted_root));
+  fetch.is_inspection = true;
   return RepositoryBrowser::Open(std::move(fetch), trusted_root);
 }
 

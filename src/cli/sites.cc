@@ -72,10 +72,7 @@ std::string FindObstacle(const SitesOptions& options, const GridState& state,
                        Quote(proxy->name), proxy->revision);
   }
   if (!options.pushed_release) return "";
-  const auto push = std::ranges::find(site.pushes, *options.pushed_release, &PushReport::release);
-  if (push == site.pushes.end()) return "has not pushed the release";
-  if (push->state == PushState::kComplete) return "";
-  return fmt::format("has a push in the state {}", GetPushStateName(push->state));
+  return FindPushObstacle(state.sites.at(site.name), *options.pushed_release, min_report_time);
 }
 
 StatusOr<Outcome> FetchOutcome(const SitesOptions& options, WaitTarget& target) {

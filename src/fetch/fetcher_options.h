@@ -35,6 +35,8 @@ struct FetcherOptions {
 
   // A proxy answers the request for a range only once it holds the whole pack.
   bool needs_whole_packs = false;
+  // No job runs, so a request for a trace bundle starts no push of its release.
+  bool is_inspection = false;
 
   // Told of every failed request, also if a later one succeeds. Runs on the network thread.
   std::function<void(const Status&)> on_request_error;

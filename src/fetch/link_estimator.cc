@@ -48,10 +48,9 @@ double LinkSample::GetBytesPerSecond() const {
 }
 
 void LinkEstimator::RecordPeriod(const LinkSample& period, MonotonicTime now) {
-  if (period.received_bytes > 0) {
-    // The slow starts and losses of separate uses would add up to a saturation.
-    if (now - std::exchange(last_receive_time_, now) > kSaturationLifetime) samples_ = {};
-  }
+  // The slow starts and losses of separate uses would add up to a saturation.
+  if (now - std::exchange(last_period_time_, now) > kSaturationLifetime) samples_ = {};
+  if (period.received_bytes > 0) last_receive_time_ = now;
   samples_.front() += period;
   max_window_bytes_ += period.received_bytes;
   if (samples_.front().duration <

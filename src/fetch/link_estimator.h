@@ -76,6 +76,7 @@ class LinkEstimator {
   std::array<LinkSample, 5> samples_;  // The newest, which is incomplete, comes first.
   std::optional<MonotonicTime> saturation_time_;
   MonotonicTime last_receive_time_;
+  MonotonicTime last_period_time_;
   size_t latency_bound_count_ = 0;  // Of samples on a slow link, since its last saturation.
   size_t expiry_count_ = 0;         // Since the link last delivered at a fast rate.
 };

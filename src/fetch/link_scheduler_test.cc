@@ -72,6 +72,15 @@ TEST_F(LinkEstimatorTest, LossesInSeparateSlowStartsDoNotLowerTheRate) {
   EXPECT_EQ(estimator_.bytes_per_second(), initial_rate);
 }
 
+TEST_F(LinkEstimatorTest, WaitForAFirstByteDoesNotCompleteASampleOfAnEarlierUse) {
+  const double initial_rate = estimator_.bytes_per_second();
+  AddSamples(1, 1e6);
+  AddSamples(1, 2e6, true);
+  estimator_.RecordPeriod({200ms, 200ms, 1'000'000, true, 1e6}, now_ += 200ms);
+  estimator_.RecordPeriod({.duration = 50ms}, now_ += 45s);
+  EXPECT_EQ(estimator_.bytes_per_second(), initial_rate);
+}
+
 TEST_F(LinkEstimatorTest, SlowRateExpiresWithoutSaturationAndLaterEachTime) {
   const int first_lifetime = MeasureSlowLifetime();
   EXPECT_LE(first_lifetime, 16);

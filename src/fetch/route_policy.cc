@@ -117,7 +117,8 @@ void RoutePolicy::StartAttempt(Route route) {
     attempt->is_speculative = is_zenith_proxy && !is_demand_;
     AddFetchHeader(
         {request_.max_bytes, context_.worker_id(), attempt->is_speculative, is_zenith_proxy,
-         context_.options().needs_whole_packs ? PackNeed::kWhole : PackNeed::kRange},
+         context_.options().needs_whole_packs ? PackNeed::kWhole : PackNeed::kRange,
+         context_.options().is_inspection},
         request.headers);
   }
   if (request_.IsAuxiliary()) driver_.ScheduleTimer(kAuxiliaryHedgeDelay);

@@ -180,6 +180,26 @@ TEST_F(ReportsTest, SilentProxyStillLags) {
   EXPECT_EQ(FindLaggingProxy(site, 7, kStart + 1), nullptr);
 }
 
+TEST_F(ReportsTest, UnfinishedPushOfASilentProxyIsAwaited) {
+  ASSERT_TRUE(
+      origin_->AddReport({"site", {.name = "p1", .pushes = {{"app", PushState::kFetching}}}}, now_)
+          .ok());
+  now_ += 600;
+  ASSERT_TRUE(origin_->AddReport({"site", {.name = "p2", .pushes = {{"app"}}}}, now_).ok());
+  const SiteRecord site = GetState().sites.at("site");
+  EXPECT_THAT(FindPushObstacle(site, "app", kStart), testing::HasSubstr("state fetching"));
+  EXPECT_EQ(FindPushObstacle(site, "app", kStart + 1), "");
+  EXPECT_THAT(FindPushObstacle(site, "other", now_ + 1), testing::HasSubstr("has not pushed"));
+  EXPECT_EQ(GetSite().pushes.at(0).state, PushState::kPartial);
+}
+
+TEST_F(ReportsTest, FullListOfPushesDoesNotShowThatAReleaseWasNotPushed) {
+  const std::vector<PushReport> pushes(kMaxPushesPerReport, {"other"});
+  ASSERT_TRUE(origin_->AddReport({"site", {.name = "p", .pushes = pushes}}, now_).ok());
+  EXPECT_THAT(FindPushObstacle(GetState().sites.at("site"), "app", kStart),
+              testing::HasSubstr("only its latest 32 pushes"));
+}
+
 TEST_F(ReportsTest, BundlesOfPushesFollowTheFrameOfAReport) {
   SiteReport report{"site", {.name = "p", .pushes = {{.release = "app"}}}};
   const std::string released_bytes = EncodeSiteReport(report, kStart);

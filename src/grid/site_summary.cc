@@ -70,6 +70,17 @@ SiteSummary SummarizeSite(const std::string& name, const SiteRecord& site, int64
   if (summary.is_silent) statuses.push_back(&latest->status);
   for (const ProxyStatus* status : statuses) AddStatus(*status, summary);
   summary.pushes = CombinePushes(statuses);
+  for (PushReport& sum : summary.pushes) {
+    const auto is_unfinished = [&](const PushReport& push) {
+      return push.release == sum.release && push.state != PushState::kComplete;
+    };
+    for (const auto& [proxy_name, proxy] : site.proxies) {
+      if (sum.state == PushState::kComplete && IsSilent(proxy, now) &&
+          std::ranges::any_of(proxy.status.pushes, is_unfinished)) {
+        sum.state = PushState::kPartial;
+      }
+    }
+  }
   return summary;
 }
 
@@ -101,6 +112,29 @@ const ProxyStatus* FindLaggingProxy(const SiteRecord& site, uint64_t revision,
       return &proxy.status;
   }
   return nullptr;
+}
+
+std::string FindPushObstacle(const SiteRecord& site, std::string_view release,
+                             int64_t min_report_time) {
+  int64_t last_report_time = INT64_MIN;
+  for (const auto& [name, proxy] : site.proxies)
+    last_report_time = std::max(last_report_time, proxy.report_unix_seconds);
+  for (const auto& [name, proxy] : site.proxies) {
+    if (proxy.report_unix_seconds < std::min(min_report_time, last_report_time)) continue;
+    const std::vector<PushReport>& pushes = proxy.status.pushes;
+    const auto push = std::ranges::find(pushes, release, &PushReport::release);
+    if (push != pushes.end()) {
+      if (push->state == PushState::kComplete) continue;
+      return fmt::format("has a push in the state {} at the proxy {}",
+                         GetPushStateName(push->state), Quote(name));
+    }
+    if (pushes.size() < kMaxPushesPerReport)
+      return "has not pushed the release at the proxy " + Quote(name);
+    return fmt::format(
+        "has the proxy {}, which reports only its latest {} pushes; its /status lists all",
+        Quote(name), kMaxPushesPerReport);
+  }
+  return "";
 }
 
 std::string FormatStartBucket(std::optional<size_t> bucket) {

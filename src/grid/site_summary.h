@@ -41,6 +41,11 @@ std::vector<SiteSummary> SummarizeSites(const GridState& state);
 const ProxyStatus* FindLaggingProxy(const SiteRecord& site, uint64_t revision,
                                     int64_t min_report_time);
 
+// Returns why not every proxy that has reported since `min_report_time`, silent or not, is known to
+// have completed the push of `release`, or an empty string. The latest report always counts.
+std::string FindPushObstacle(const SiteRecord& site, std::string_view release,
+                             int64_t min_report_time);
+
 // Returns text such as "<2s" or ">60s" for a bucket of JobCounts::start_counts, or "-".
 std::string FormatStartBucket(std::optional<size_t> bucket);
 // Returns text such as "12s", "5m" or "3d".

@@ -18,8 +18,9 @@ void AddFetchHeader(const FetchHeader& fetch, HttpHeaders& headers) {
   if (fetch.pack_need == PackNeed::kRange) pack_need = ", range";
   if (fetch.pack_need == PackNeed::kWhole) pack_need = ", whole";
   headers.Add(kFetchHeader,
-              fmt::format("size={}, worker={}{}{}", fetch.object_bytes, fetch.worker_id,
-                          fetch.is_speculative ? ", speculative" : "", pack_need));
+              fmt::format("size={}, worker={}{}{}{}", fetch.object_bytes, fetch.worker_id,
+                          fetch.is_speculative ? ", speculative" : "", pack_need,
+                          fetch.is_inspection ? ", inspect" : ""));
   if (fetch.needs_progress_reports) headers.Add("Connection", kProgressOption);
 }
 
@@ -38,7 +39,8 @@ FetchHeader ParseFetchHeader(const HttpHeaders& headers) {
       .worker_id = ParseUint64(find("worker").value_or("")).value_or(0),
       .is_speculative = find("speculative").has_value(),
       .needs_progress_reports = headers.Get("Connection") == kProgressOption,
-      .pack_need = pack_need};
+      .pack_need = pack_need,
+      .is_inspection = find("inspect").has_value()};
 }
 
 // kProxyHeader is declared hop-by-hop, but some caches forward it anyway. Those caches add "Via" or

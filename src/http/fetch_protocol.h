@@ -45,6 +45,7 @@ struct FetchHeader {
   bool is_speculative = false;
   bool needs_progress_reports = false;
   PackNeed pack_need = PackNeed::kUnstated;
+  bool is_inspection = false;  // See FetcherOptions.
 };
 
 void AddFetchHeader(const FetchHeader& fetch, HttpHeaders& headers);

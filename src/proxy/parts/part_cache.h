@@ -41,6 +41,7 @@ class PartCache {
 
   // The bytes that other processes have removed from the disk.
   uint64_t GetRemovedBytes() const { return entries_.GetStatistics().removed_bytes; }
+  uint64_t GetEvictedBytes() const { return entries_.GetStatistics().evicted_bytes; }
   uint64_t inventory_count() const { return entries_.inventory_count(); }
   uint64_t applied_inventory_count() const { return entries_.applied_inventory_count(); }
   SuspectObjects& suspects() { return entries_.suspects(); }

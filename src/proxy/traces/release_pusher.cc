@@ -19,6 +19,8 @@ namespace {
 using namespace proxy_tuning;
 
 constexpr int64_t kSecondsPerDay = 86'400;
+// The cache evicts whole segments in the order of their writing, so a few parts reveal an eviction.
+constexpr size_t kMaxWatchedParts = 32;
 
 struct PushMetrics {
   static PushMetrics& Get() {
@@ -52,6 +54,14 @@ struct ReleasePusher::Push {
     return !IsActive() && failure_count == 0 && !is_over_budget &&
            removed_bytes == current_removed_bytes;
   }
+  bool CheckEviction(const PartCache& cache, uint64_t current_evicted_bytes) {
+    if (is_evicted ||
+        std::exchange(evicted_bytes, current_evicted_bytes) != current_evicted_bytes) {
+      is_evicted =
+          !std::ranges::all_of(watched_parts, std::bind_front(&PartCache::Contains, &cache));
+    }
+    return is_evicted;
+  }
 
   PushRequest request;
   Duration retry_delay;
@@ -67,7 +77,10 @@ struct ReleasePusher::Push {
   int failure_count = 0;
   uint64_t total_bytes = 0;
   uint64_t cached_bytes = 0;
-  uint64_t removed_bytes = 0;  // PartCache::GetRemovedBytes before the check of `parts`.
+  uint64_t removed_bytes = 0;             // PartCache::GetRemovedBytes before the check of `parts`.
+  std::vector<ObjectPart> watched_parts;  // A sample of `parts`, each with at most one range.
+  uint64_t evicted_bytes = 0;  // PartCache::GetEvictedBytes at the last check of `watched_parts`.
+  bool is_evicted = false;
 };
 
 ReleasePusher::ReleasePusher(PartCache& cache, PartFetcher& fetcher,
@@ -88,6 +101,7 @@ ReleasePusher::ReleasePusher(PartCache& cache, PartFetcher& fetcher,
 bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteShard& shard,
                                 bool is_urgent) {
   const uint64_t removed_bytes = cache_.GetRemovedBytes();
+  const uint64_t evicted_bytes = cache_.GetEvictedBytes();
   const MutexLock lock(mutex_);
   std::erase_if(requests, [&](const PushRequest& request) {
     mutex_.AssumeHeld();
@@ -104,7 +118,10 @@ bool ReleasePusher::StartPushes(std::vector<PushRequest> requests, const SiteSha
         std::erase(queue_, push);
         queue_.push_front(push);
       }
-      if (push->IsActive() || push->IsComplete(removed_bytes) ||
+      // Only a job repeats an evicted push, which would otherwise evict what is in use.
+      const bool is_needed = !push->IsComplete(removed_bytes) ||
+                             (is_urgent && push->CheckEviction(cache_, evicted_bytes));
+      if (push->IsActive() || !is_needed ||
           GetMonotonicTime() < push->start_time + push->retry_delay) {
         return true;
       }
@@ -247,6 +264,10 @@ void ReleasePusher::StartPresenceCheck(const PushPtr& push) {
         cached_bytes += part.CountBytes();
     }
     const MutexLock lock(mutex_);
+    for (size_t index = 0; index < parts.size(); index += parts.size() / kMaxWatchedParts + 1) {
+      const auto& [object, ranges] = parts[index];
+      push->watched_parts.push_back({object, ranges.empty() ? ranges : RangeList{ranges.front()}});
+    }
     push->cached_bytes = cached_bytes;
     push->removed_bytes = removed_bytes;
     push->failure_count = cached_bytes < push->total_bytes ? 1 : 0;
@@ -300,11 +321,13 @@ void ReleasePusher::ForgetRemovedReleases(const std::string& upstream_url,
 std::vector<PushStatus> ReleasePusher::ListStatuses() const {
   std::vector<PushStatus> statuses;
   const uint64_t removed_bytes = cache_.GetRemovedBytes();
+  const uint64_t evicted_bytes = cache_.GetEvictedBytes();
   const MutexLock lock(mutex_);
   for (const auto& [release, push] : pushes_) {
     std::string_view state = push->is_over_budget ? "over-budget" : "failed";
     if (push->IsActive()) state = "fetching";
-    if (push->IsComplete(removed_bytes)) state = "complete";
+    if (push->IsComplete(removed_bytes))
+      state = push->CheckEviction(cache_, evicted_bytes) ? "evicted" : "complete";
     statuses.push_back({release, push->request.entry.bundle, state, push->total_bytes,
                         push->cached_bytes, push->request.upstream_url, push->start_time});
   }

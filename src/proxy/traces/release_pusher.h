@@ -16,7 +16,7 @@ namespace zenith {
 struct PushStatus {
   std::string release;
   ObjectRef bundle;
-  std::string_view state;  // "fetching", "complete", "over-budget" or "failed".
+  std::string_view state;  // "fetching", "complete", "evicted", "over-budget" or "failed".
   // Of the objects and ranges that this proxy owns. Both are 0 until the bundle has arrived.
   uint64_t total_bytes = 0;
   uint64_t cached_bytes = 0;

@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "base/thread_shortage.h"
+#include "http/fetch_protocol.h"
 #include "http/protocol.h"
 #include "proxy/tuning.h"
 #include "trace/path_lookup.h"
@@ -146,7 +147,8 @@ void SiteTraces::RecordObjectRequest(const std::string& upstream_url, const Hash
       requests.push_back({item->second, upstream_url});
     }
   }
-  if (requests.empty() || !pusher_.StartPushes(std::move(requests), GetShard(), true) ||
+  if (requests.empty() || ParseFetchHeader(request.headers).is_inspection ||
+      !pusher_.StartPushes(std::move(requests), GetShard(), true) ||
       request.headers.Contains(kCopyHeader)) {
     return;
   }
