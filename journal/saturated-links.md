@@ -84,8 +84,8 @@ only when a transfer starts. I left it, and did not run it with the mode turned 
 
 ## A grant with gaps
 
-A request to the proxies is one range, so it spans the denied blocks between two granted ones. Requesting each run separately would cost a round trip per run, since a fetch has one request at the proxies.
-All duplicates together are 0.1 to 0.35 copies, which bounds the gain, so I left it.
+A request to the proxies is one range, so it spanned the denied blocks between two granted ones. All duplicates together are 0.1 to 0.35 copies, which bounds the gain.
+[Each run is now requested separately](bugs/granted-request-spans-denied-blocks.md), at a round trip per run.
 
 ## The simulation
 

@@ -216,7 +216,17 @@ void PeerScheduler::RequestWithGrant(const ScheduledFetchPointer& fetch, Pass& p
   if (fetch->granted_blocks.empty() && !MayClaim(*fetch, pass)) return;
   const bool is_fetching = !fetch->is_demand && policy_.proxy_load().request_count() > 0;
   const std::vector<BlockRange> blocks = claims_.TakeGrantedBlocks(*fetch, is_fetching, pass.now);
-  if (!blocks.empty()) return RequestFromProxies(fetch, blocks, pass);
+  if (!blocks.empty()) {
+    // A request is one range, which must not span another worker's blocks. Later runs follow it.
+    const auto has_gap = [](const BlockRange& block, const BlockRange& next) {
+      return block.offset + block.size != next.offset;
+    };
+    auto run_end = std::ranges::adjacent_find(blocks, has_gap);
+    if (run_end != blocks.end()) ++run_end;
+    RequestFromProxies(fetch, {blocks.begin(), run_end}, pass);
+    fetch->granted_blocks.assign(run_end, blocks.end());
+    return;
+  }
   pass.AddToClaimWindow(*fetch);
   pass.waiting_fetches.push_back(fetch);
 }

@@ -20,9 +20,10 @@ class PeerSchedulerTest : public testing::Test, private PeerNetwork {
     RunFor(10ms);
   }
 
-  ScheduledFetchPointer AddFetch(bool is_demand = true) {
-    const auto fetch = std::make_shared<ScheduledFetch>(
-        ScheduledFetch{kObject, {{kBlockBytes * fetch_count_++, kBlockBytes}}, is_demand});
+  ScheduledFetchPointer AddFetch(bool is_demand = true, size_t block_count = 1) {
+    const auto fetch = std::make_shared<ScheduledFetch>(ScheduledFetch{kObject, {}, is_demand});
+    while (fetch->blocks.size() < block_count)
+      fetch->blocks.push_back({kBlockBytes * fetch_count_++, kBlockBytes});
     scheduler_.AddFetch(fetch, now_);
     return fetch;
   }
@@ -32,6 +33,7 @@ class PeerSchedulerTest : public testing::Test, private PeerNetwork {
       for (const auto& respond : std::exchange(responses_, {})) respond();
       if (claim_ && assignment_) {
         assignment_->grants.assign(std::exchange(claim_, {})->blocks.size(), true);
+        if (denied_index_ < assignment_->grants.size()) assignment_->grants[denied_index_] = false;
         scheduler_.HandleAssignment(&*assignment_, now_);
       }
       scheduler_.Advance(now_);
@@ -46,6 +48,14 @@ class PeerSchedulerTest : public testing::Test, private PeerNetwork {
       EndWithoutBlocks(*fetch, request);
   }
 
+  void DeliverProxyRequests() {
+    for (const auto& [fetch, request] : std::exchange(proxy_requests_, {})) {
+      scheduler_.EndTransfer(*request, /*is_delivered=*/true, now_);
+      scheduler_.EndRequest(*fetch, request, request->blocks, now_);
+    }
+  }
+
+  size_t denied_index_ = SIZE_MAX;  // Of a block in each claim.
   PeerBehavior peer_behavior_ = PeerBehavior::kSends;
   std::vector<std::pair<ScheduledFetchPointer, BlockRequestPointer>> proxy_requests_;
   int failure_count_ = 0;
@@ -219,6 +229,22 @@ TEST_F(PeerSchedulerTest, SpeculationBeyondTheGrantWindowIsWithdrawnWhenAStormBe
   RunFor(2 * kLastPeerTimeout);
   EXPECT_EQ(proxy_requests_.size(), 3);
   EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_F(PeerSchedulerTest, ARequestToTheProxiesSpansNoDeniedBlock) {
+  peer_behavior_ = PeerBehavior::kListsNothing;
+  SetAssignment(Assignment{.is_direct = false});
+  IntroducePeer();
+  denied_index_ = 1;
+  AddFetch(/*is_demand=*/false, /*block_count=*/3);
+  for (const uint64_t block_index : {0, 2}) {
+    RunFor(10ms);
+    ASSERT_EQ(proxy_requests_.size(), 1);
+    const std::vector<BlockRange> blocks = proxy_requests_.front().second->blocks;
+    ASSERT_EQ(blocks.size(), 1);
+    EXPECT_EQ(blocks.front().offset, block_index * kBlockBytes);
+    DeliverProxyRequests();
+  }
 }
 
 }  // namespace
