@@ -162,9 +162,13 @@ void PreloadProcess::RunTasks(PreloadTaskKind kind, int socket, int device_descr
 }
 
 bool PreloadProcess::HasThread(uint32_t thread_id) const {
-  return thread_id != 0 && std::ranges::any_of(memory_->lookup_thread_ids, [&](const auto& id) {
-           return id.load(std::memory_order_relaxed) == thread_id;
-         });
+  const bool is_listed = std::ranges::any_of(memory_->lookup_thread_ids, [&](const auto& id) {
+    return id.load(std::memory_order_relaxed) == thread_id;
+  });
+  // Once the process has died, the IDs of its threads are reused. Its own is not, until it is
+  // reaped.
+  return thread_id != 0 && is_listed &&
+         (syscall(SYS_tgkill, process_id_, thread_id, 0) == 0 || errno != ESRCH);
 }
 
 void PreloadProcess::CountListedInodes(uint32_t thread_id, uint64_t inode_count) const {

@@ -10,6 +10,7 @@
 #include "base/process.h"
 #include "base/signing.h"
 #include "worker/fuse/mount_point.h"
+#include "worker/fuse/thread_inspection.h"
 #include "worker/prefetch/prefetch_executor.h"
 #include "worker/testing/mount_fixture.h"
 
@@ -308,6 +309,32 @@ TEST_F(PreloaderTest, ProcessKeepsTheInputOfAnUnfinishedTask) {
   EXPECT_FALSE(weak_input.expired());
   process.reset();
   EXPECT_TRUE(weak_input.expired());
+}
+
+TEST(PreloadProcessTest, DisownsTheIdsOfItsThreadsOnceItIsKilled) {
+  const FileDescriptor device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  std::array<int, 2> ends = {};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  const std::array pipe = {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+  uint32_t pid = 0;
+  const auto report_pid = [&] {
+    pid = getpid();
+    return write(pipe[1].get(), &pid, sizeof(pid)) > 0 ? OkStatus() : ErrnoError(errno, "write");
+  };
+  const auto process = PreloadProcess::Start(device.get(), report_pid).value();
+  ASSERT_EQ(read(pipe[0].get(), &pid, sizeof(pid)), sizeof(pid));
+  uint32_t thread_id = 0;
+  ASSERT_TRUE(WaitUntil([&] {
+    for (const auto& task :
+         std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid))) {
+      thread_id = ParseUint64(task.path().filename().native()).value_or(0);
+      if (thread_id != pid && process->HasThread(thread_id)) return true;
+    }
+    return false;
+  }));
+  kill(static_cast<pid_t>(pid), SIGKILL);
+  ASSERT_TRUE(WaitUntil([&] { return HasExited(thread_id); }));
+  EXPECT_FALSE(process->HasThread(thread_id));
 }
 
 TEST(PreloadProcessTest, EndsAProcessThatItsOwnerMayNotSignal) {
