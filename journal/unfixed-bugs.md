@@ -36,6 +36,15 @@ on a second run; the cause of its failure was not examined. Eight failures are t
 The rows that the known issues mark with † have no test. Neither have the slow vote after a replica's crash, `ENOMEM` and `ESTALE` around a switch, and a cached file
 after 256 later publishes, which five attempts did not reproduce.
 
+## Failures around switches and mounts
+
+| Bug | State |
+|---|---|
+| `ENOMEM` for a walk that is stalled beside an added directory | [Every other reply](bugs/Z38-walk-ends-at-added-directory.md#why-the-enomem-stays) detaches mounts or gives a wrong result. `EIO` keeps the mounts on the tested Linux 7.3, but the first version that does is unknown, and a wrong guess from a version number would detach them. `ESTALE` after a search of all mount tables would race with a new mount. No test can stop a thread between the two steps. |
+| `ESTALE` under Yama or overlayfs, or for a watch on a user's mount | The daemon cannot tell whether the kernel will repeat the call, and overlayfs never repeats it. Answering instead could join two revisions. Nothing was built. |
+| A hung overlay that is unrelated to Zenith stops job starts | The mount table names layers only by the paths of their time, so only [a lookup](bugs/N4761-hung-overlay-blocks-jobs.md) shows that none is live. Nothing was built. |
+| Mount commands that share no lock can all fail | A command cannot tell which mount of a stack is its own, because `fusermount3` returns no mount ID. It was not reproduced, and nothing was built. |
+
 ## Regressions that were kept
 
 - A warm `ls -lR` on format 2 takes five to six times as long, because no answer depends on the caller's name any more.

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pty
+import re
 import shutil
 import signal
 import subprocess
@@ -229,6 +230,22 @@ def test_nothing_outlives_a_killed_command(node, target):
     wait_until(lambda: (node.shared_directory / "waiting").exists())
     node.run(f"kill -KILL -- {target.format(caller=find_caller_pid(node))}")
     job.communicate(timeout=TIMEOUT_SECONDS)
+    wait_until(lambda: node.run(LIST_PROCESSES) == "")
+
+
+@pytest.mark.parametrize("prelude", ["true", f"zenith reload {PATH}"], ids=["new", "reloaded"])
+def test_only_the_job_ends_with_a_command_that_is_killed_with_its_keeper(node, prelude):
+    node.write_script("job", f"{prelude}; setsid sleep 1000 & touch waiting; exec sleep 1000")
+    job = node.start(f"setsid --wait {make_exec(node)} ./job >/dev/null 2>&1")
+    wait_until(lambda: (node.shared_directory / "waiting").exists())
+    process_ids = f"{find_caller_pid(node)} {node.run('pgrep zenith-keeper')}"
+    with start_pilot(node) as other_pilot:
+        assert other_pilot.run(READ) == "one"
+        # SIGSTOP keeps either process from reacting to the death of the other.
+        node.run(f"kill -STOP {process_ids}; kill -KILL {process_ids}")
+        job.communicate(timeout=TIMEOUT_SECONDS)
+        wait_until(lambda: not re.search(r"sleep 1000|\./job", node.run(LIST_PROCESSES)))
+        assert other_pilot.run(READ) == "one"
     wait_until(lambda: node.run(LIST_PROCESSES) == "")
 
 

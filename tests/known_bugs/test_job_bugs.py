@@ -81,18 +81,6 @@ def test_read_of_the_live_tree_outlasts_corrupt_replies(cluster):
         assert reader.returncode == 0, reader.stderr
 
 
-def test_nothing_outlives_a_command_that_is_killed_with_its_keeper(node):  # noqa: F811
-    """The processes that remain end with the node's PID namespace."""
-    node.write_script("job", "setsid sleep 1000 & touch waiting; exec sleep 1000")
-    job = node.start(f"setsid --wait {make_exec(node)} ./job >/dev/null 2>&1")
-    wait_until(lambda: (node.shared_directory / "waiting").exists())
-    process_ids = f"{find_caller_pid(node)} {node.run('pgrep zenith-keeper')}"
-    # SIGSTOP keeps either process from reacting to the death of the other.
-    node.run(f"kill -STOP {process_ids}; kill -KILL {process_ids}")
-    job.communicate(timeout=30)
-    wait_until(lambda: node.run(LIST_PROCESSES) == "", "the end of all processes", timeout=10)
-
-
 def test_job_starts_beside_an_unrelated_overlay_with_a_dead_layer(start_worker_node):
     output = start_worker_node().run("""
         mkdir -m 700 /run/private; mkdir /run/private/dead /run/site /run/export /mnt/project

@@ -47,6 +47,7 @@ std::optional<Handover> ReadHandover() {
     handover.inputs.store_directory = get_path(kFieldCount + 7);
   }
   if (fields.size() > kFieldCount + 8) handover.inputs.mount_flags = get_number(kFieldCount + 8);
+  if (fields.size() > kFieldCount + 9) handover.keeper_pid = get_number(kFieldCount + 9);
   return handover;
 }
 
@@ -86,8 +87,9 @@ Status ExecuteWithHandover(const std::string& program, const Handover& handover,
   const MountInputs& inputs = handover.inputs;
   variable += fmt::format(" {:d} {} {} {}", handover.keeps_inputs, inputs.trusted_root,
                           PercentEncode(inputs.cache_directory), inputs.source_digest);
-  variable += fmt::format(" {} {} {}", PercentEncode(inputs.named_store_directory),
-                          PercentEncode(inputs.store_directory), inputs.mount_flags);
+  variable +=
+      fmt::format(" {} {} {} {}", PercentEncode(inputs.named_store_directory),
+                  PercentEncode(inputs.store_directory), inputs.mount_flags, handover.keeper_pid);
   std::string config_variable = fmt::format("{}={}", kConfigVariableName, inputs.config_text);
   std::vector<char*> environment = {variable.data(), config_variable.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) environment.push_back(*entry);

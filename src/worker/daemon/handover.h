@@ -39,6 +39,7 @@ struct Handover {
   // The st_dev of the mount, where the daemon cannot change it. Version 0.1.0 passes none.
   dev_t device_number = 0;
   MountInputs inputs;
+  pid_t keeper_pid = 0;  // See LaunchOptions. Version 0.5.0 and older pass none.
   // Use `inputs` instead of the files of --trust and --config, which only a reload reads again.
   bool keeps_inputs = false;
   MountInputs previous_inputs;  // Those of `previous_arguments`. The executed program sets it.

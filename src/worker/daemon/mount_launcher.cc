@@ -229,7 +229,7 @@ Status LaunchMount(const LaunchOptions& options, const DaemonMain& daemon_main) 
   if (const std::optional<Handover> inherited = TakeHandover())
     return ResumeMount(options, *inherited, daemon_main);
 
-  Handover handover = {.inputs = options.inputs};
+  Handover handover = {.inputs = options.inputs, .keeper_pid = options.keeper_pid};
   std::error_code error;
   handover.program_path = std::filesystem::read_symlink("/proc/self/exe", error);
   handover.start_directory = std::filesystem::current_path(error);

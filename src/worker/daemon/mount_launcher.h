@@ -24,6 +24,8 @@ struct LaunchOptions {
   bool stay_in_foreground = false;
   // The mount lives in the namespace of one job, and ends with it.
   bool serves_one_job = false;
+  // Unless it is 0, the process that ends that job and this mount. If it dies, the supervisor does.
+  pid_t keeper_pid = 0;
   std::string log_path;  // Replaces standard error in the background.
   // A larger window gained nothing measurable, and makes each page fault fetch more
   // (journal/fuse-requests.md). Raise it for jobs that stream large files through mmap.

@@ -17,6 +17,7 @@
 #include "base/text.h"
 #include "base/thread_shortage.h"
 #include "worker/daemon/older_program_check.h"
+#include "worker/daemon/orphaned_job.h"
 #include "worker/daemon/process_handle.h"
 #include "worker/daemon/tuning.h"
 #include "worker/fuse/mount_point.h"
@@ -25,12 +26,19 @@ namespace zenith {
 namespace {
 
 constexpr Duration kKillWarningInterval = std::chrono::seconds(60);
+constexpr timespec kKeeperCheckInterval = {.tv_sec = 1, .tv_nsec = 0};
 constexpr timespec kDaemonExitTimeout = {.tv_sec = 2, .tv_nsec = 0};
 
 bool IsTerminationPending() {
   sigset_t signals;
   sigpending(&signals);
   return sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1;
+}
+
+// Includes a zombie, which a container's process 1 may never reap. False if that is unknown.
+bool HasProcessExited(pid_t pid) {
+  const ProcessHandle process(pid);
+  return process.is_valid() ? process.WaitForExit(Duration::zero()) : errno == ESRCH;
 }
 
 }  // namespace
@@ -61,7 +69,14 @@ Status Supervisor::Run() {
   const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1});
   while (status.ok()) {
     siginfo_t information = {};
-    const int signal_number = sigwaitinfo(&signals, &information);
+    const bool has_keeper = handover_.keeper_pid != 0;
+    const int signal_number =
+        sigtimedwait(&signals, &information, has_keeper ? &kKeeperCheckInterval : nullptr);
+    if (has_keeper && HasProcessExited(handover_.keeper_pid)) {
+      LogWarning("the keeper {} is gone; ending its job and the mount", handover_.keeper_pid);
+      KillOrphanedJob(handover_.device_number);
+      break;
+    }
     if ((signal_number == SIGTERM || signal_number == SIGINT) &&
         (!serves_one_job_ || (information.si_code == SI_USER && information.si_pid == getppid())))
       break;

@@ -156,6 +156,7 @@ StatusOr<int> RunKeeper(MountOptions mount, const Job& job, pid_t caller_pid) {
   std::string& mount_point = mount.launch.mount_point;
   ZENITH_ASSIGN_OR_RETURN(mount_point, PrepareNamespace(mount_point));
   ZENITH_ASSIGN_OR_RETURN(const dev_t empty_device, GetDeviceNumber(mount_point));
+  mount.launch.keeper_pid = getpid();
   prctl(PR_SET_NAME, "zenith-keeper");
   prctl(PR_SET_CHILD_SUBREAPER, 1L);
   prctl(PR_SET_PDEATHSIG, SIGCHLD);
