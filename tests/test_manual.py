@@ -39,3 +39,9 @@ def test_installed_manual_has_no_dead_links(tmp_path):
     (manual_directory / "copyright").touch()  # packaging.cmake installs it.
     assert (manual_directory / "docs/installation.md").is_file()
     assert find_dead_links(manual_directory.rglob("*.md")) == []
+
+
+def test_readme_lists_every_script_of_an_open_bug():
+    readme = (PROJECT_ROOT / "README.md").read_text()
+    scripts = PROJECT_ROOT.glob("tests/known_bugs/scripts/*/[!_]*.py")
+    assert [script.stem for script in scripts if f"`{script.stem}`" not in readme] == []

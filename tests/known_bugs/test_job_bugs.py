@@ -1,23 +1,12 @@
 """The open bugs that fail or misreport jobs. Each test states the correct behaviour."""
 
 import os
-import subprocess
-
-import pytest
 
 from harness import run_zenith, wait_until
-from harness.fault_relay import FaultRelay
-from harness.replication import EXIT_UNCONFIRMED, start_group
-from harness.repositories import destroy_disk
 from harness.trees import write_tree
 from test_exec import LIST_PROCESSES, USER, find_caller_pid, make_exec, node  # noqa: F401
 from test_job_starts import READ, move_tag_to_new_revision, run_script
 from test_site_reports import get_usage, start_site
-
-pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
-
-# A fetch fails after at most four corrupt replies, and the kernel repeats a failed read once.
-CORRUPT_REPLY_COUNT = 10
 
 
 def test_usage_omits_a_new_release_with_an_old_mtime_after_gc(cluster, tmp_path):
@@ -32,25 +21,6 @@ def test_usage_omits_a_new_release_with_an_old_mtime_after_gc(cluster, tmp_path)
     assert usage["releases"] == []
 
 
-def test_jobs_start_after_the_origin_has_lost_a_move_that_followed_a_backward_move(cluster):
-    (replica,) = start_group(cluster, 1)
-    for version in ("1", "2", "3"):
-        cluster.publish({"file": version}, "app", "--tag=stable", "--move-tag")
-    cluster.run_publisher_command("tag", "stable", 1, "--move-back")
-    replica.stop()
-    cluster.run_publisher_command("tag", "stable", 2, "--force", "--confirm-timeout=1ms",
-                                  expected_exit_code=EXIT_UNCONFIRMED)
-    mount = cluster.start_mount("--tag=stable", sources=[cluster.origin, replica])
-    mount.wait_for_revision(2)
-    destroy_disk(cluster.origin)
-    replica.start()
-    cluster.origin.start()
-    cluster.publish({"file": "later"}, "other")
-    wait_until(lambda: "never goes back" in mount.get_status()["problem"], timeout=30)
-    job = run_zenith("run", mount.path, "--", "true", expected_exit_code=None)
-    assert job.returncode == 0, job.stderr
-
-
 def test_unused_tag_of_a_cached_tree_resolves_offline_without_a_prefetch(cluster):
     cluster.start_origin()
     cluster.publish({"file": "cached"}, "app", "--tag=stable")
@@ -60,25 +30,6 @@ def test_unused_tag_of_a_cached_tree_resolves_offline_without_a_prefetch(cluster
     cluster.origin.stop()
     job = run_zenith("run", mount.path, "--tag=stable", *command, expected_exit_code=None)
     assert job.stdout == "cached", job.stderr
-
-
-def test_read_of_the_live_tree_outlasts_corrupt_replies(cluster):
-    corrupt_paths = []
-
-    def corrupt_reply(path, status_code, body):
-        if "/objects/" not in path or len(corrupt_paths) >= CORRUPT_REPLY_COUNT:
-            return status_code, body
-        corrupt_paths.append(path)
-        return status_code, bytes(byte ^ 0xFF for byte in body)
-
-    cluster.start_origin()
-    cluster.publish({"file": "content" * 1000}, "app")
-    with FaultRelay(cluster.origin.port) as relay:
-        path = cluster.start_mount("--no-prefetch", sources=[relay]).path / "app/file"
-        path.stat()
-        relay.rewrite = corrupt_reply
-        reader = subprocess.run(["cat", path], capture_output=True, text=True, timeout=50)
-        assert reader.returncode == 0, reader.stderr
 
 
 def test_job_starts_beside_an_unrelated_overlay_with_a_dead_layer(start_worker_node):

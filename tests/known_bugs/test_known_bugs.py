@@ -16,16 +16,8 @@ DIRECTORY = Path(__file__).parent
 SCRIPTS = sorted(DIRECTORY.glob("scripts/*/[!_]*.py"))
 TIMEOUT_SECONDS = 300
 BUG_EXIT_CODE = 1
-REASON = "listed in README.md"
 
 
-def test_readme_lists_every_script():
-    readme = (PROJECT_ROOT / "README.md").read_text()
-    assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in readme] == []
-
-
-# Not strict, because some of the bugs are races, and some setups need an idle machine.
-@pytest.mark.xfail(reason=REASON, strict=False)
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_bug_is_fixed(script):
     environment = {
@@ -36,6 +28,5 @@ def test_bug_is_fixed(script):
     command = ["timeout", "--kill-after=10", str(TIMEOUT_SECONDS), "/usr/bin/python3", script]
     result = subprocess.run(command, cwd=PROJECT_ROOT, env={**os.environ, **environment},
                             stdin=subprocess.DEVNULL)
-    if result.returncode not in (0, BUG_EXIT_CODE):
-        pytest.xfail(f"{REASON}, but its setup has failed with exit code {result.returncode}")
+    assert result.returncode in (0, BUG_EXIT_CODE), "the setup has failed"
     assert result.returncode == 0

@@ -13,7 +13,6 @@ from test_htcondor import (  # noqa: F401
 from test_slurm import READ, THIRD_NODE, nodes  # noqa: F401
 
 REASON = "listed in docs/known-issues.md"
-pytestmark = pytest.mark.xfail(reason=REASON, strict=False)
 
 
 @pytest.fixture

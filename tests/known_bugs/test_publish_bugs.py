@@ -4,13 +4,9 @@ import os
 import random
 from pathlib import Path
 
-import pytest
-
 from harness.trees import write_tree
 from test_link_guard import publish_distant_view
 from test_publish_conflicts import check_restarted_publish
-
-pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def test_link_count_follows_the_removal_of_a_name(cluster, tmp_path):

@@ -3,15 +3,11 @@
 import concurrent.futures
 import threading
 
-import pytest
-
 from harness import find_free_port, wait_until
 from harness.fault_relay import FaultRelay
 from harness.replication import create_origin
 from harness.repositories import wait_for_voters
 from test_upload_copies import publish_large
-
-pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def test_small_publish_passes_a_large_one_at_a_replica_that_follows_a_mirror(cluster):

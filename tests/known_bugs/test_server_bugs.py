@@ -2,14 +2,10 @@
 
 import subprocess
 
-import pytest
-
 from harness import run_zenith
 from harness.replication import EXIT_UNCONFIRMED, publish, start_group
 from harness.repositories import destroy_disk
 from test_replication import lose_unconfirmed_rotation
-
-pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
 
 
 def is_publish_confirmed(cluster, url):

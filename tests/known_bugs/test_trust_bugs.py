@@ -20,8 +20,6 @@ from test_origin_signatures import Response
 from test_purge_at_proxies import fetch_through
 from test_replica_signatures import encode_with_checksum, replace_key_while_a_replica_is_down
 
-pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
-
 
 def poll_until(predicate, timeout=15):
     """Returns the first true result of `predicate`, or None after `timeout` seconds."""
