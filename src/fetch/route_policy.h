@@ -162,6 +162,7 @@ class RoutePolicy {
   bool is_displaced_ = false;         // Suspended by SuspendIfStalled.
   MonotonicTime earliest_timeout_;    // See HasTimedOut.
   MonotonicTime past_progress_time_;  // Of the queue, or of attempts that have failed.
+  MonotonicTime lock_probe_time_;     // Of the last successful one. Delays timeouts, not hedges.
   size_t failed_progress_count_ = 0;
   std::map<int, uint64_t> truncated_sizes_;  // By proxy, the bytes after which a body last ended.
   // By Zenith proxy that has sent a corrupt object. The other proxies' copies may be intact.

@@ -40,7 +40,7 @@ void RoutePolicy::HandleLockProbe(RouteAttempt& probe,
   probe.has_ended = true;
   if (!response.ok() || response->status != 200) return;
   lock_probes_.at(probe.route).has_succeeded = true;
-  past_progress_time_ = context_.GetTime();
+  lock_probe_time_ = context_.GetTime();
 }
 
 void RoutePolicy::CancelLockProbes() {

@@ -702,7 +702,8 @@ TEST_F(RouteTimeoutTest, QueuedDemandIsSentToAResponsiveProxyBeforeItTimesOut) {
 
 class RouteCacheLockTest : public RoutePolicyFixture {
  protected:
-  RouteCacheLockTest() : RoutePolicyFixture({}, /*proxy_count=*/1) {
+  explicit RouteCacheLockTest(const std::vector<std::string>& backup_proxy_urls = {})
+      : RoutePolicyFixture(backup_proxy_urls, /*proxy_count=*/1) {
     StartTransfer();
     HttpClientResponse response{.status = 200};
     response.headers.Add(kLockProbeHeader, "1");
@@ -738,6 +739,20 @@ TEST_F(RouteCacheLockTest, TheHolderOfTheLockBypassesItAfterALateFailure) {
   Respond(0, response);
   EXPECT_EQ(attempts_.back()->route, (Route{0, 1}));
   EXPECT_EQ(attempts_.back()->cache_bypass, CacheBypass::kRevalidate);
+}
+
+class RouteCacheLockBackupTest : public RouteCacheLockTest {
+ protected:
+  RouteCacheLockBackupTest() : RouteCacheLockTest({"backup"}) {}
+};
+
+TEST_F(RouteCacheLockBackupTest, AnsweredProbesDoNotDelayTheBackupProxy) {
+  constexpr int kBackup = 1;
+  AdvanceTime(kStallTime + fetch_tuning::kBackupProxyDelay, [&] {
+    AnswerProbes(0);
+    AnswerProbes(1);
+  });
+  EXPECT_EQ(std::ranges::count(ListStartedRoutes(), kBackup, &Route::proxy), 1);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ bool RoutePolicy::HasTimedOut(MonotonicTime start_time, MonotonicTime now) {
   if (!has_started_ && is_demand_)
     earliest_timeout_ = context_.proxy_report_time() + 2 * kStallTime;
   if (now < earliest_timeout_) return false;
-  const MonotonicTime progress_time = GetProgressTime(now);
+  const MonotonicTime progress_time = std::max(GetProgressTime(now), lock_probe_time_);
   const Duration idle_time = now - std::max(start_time, progress_time);
   // Only an attempt from before the deadline may finish, so restarts cannot multiply the timeout.
   if (IsAttemptReceiving(now - idle_time + request_.timeout, now)) return false;
