@@ -1,11 +1,13 @@
 """Purged content stays deleted across checks, repairs, restores, crashes and downgrades."""
 
+import concurrent.futures
 import contextlib
 import os
 import random
 import re
 import subprocess
 import urllib.error
+import urllib.request
 
 import pytest
 
@@ -384,31 +386,35 @@ def test_latest_purge_is_reported_after_its_revision_has_expired(cluster, tmp_pa
     assert purge(cluster, "--revision", revision)["purge_revision"] == revision
 
 
-def get_object_path(origin, manifest_field):
-    digest = re.search(rf"(?m)^{manifest_field} (\w+)", origin.fetch("manifest").decode())[1]
-    return f"objects/{digest[:2]}/{digest[2:]}"
-
-
 def test_proxy_does_not_fetch_the_whole_list_again_at_each_purge(cluster):
-    """The proxy also prefetches the key list and root catalogs, and repeats that if it stalls."""
-    generator = random.Random(0)
-    origin = cluster.start_origin()
-    with FaultRelay(origin.port) as relay:
+    """The proxy prefetches each manifest's key list and root catalog, and repeats a request that
+    stalls. So the relay stores both in the proxy first, with requests that have a query."""
+    def store_objects_of_manifest(path, status, body):
+        if not path.startswith("/manifest"):
+            return status, body
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for digest in re.findall(r"(?m)^(?:key-list|root) (\w+)", body.decode()):
+            object_path = f"/objects/{digest[:2]}/{digest[2:]}"
+            request = urllib.request.Request(f"{relay.url}{object_path}?unique=1",
+                                             headers={"Cache-Control": "no-cache"})
+            request.set_proxy(f"127.0.0.1:{started_proxy.result(timeout=60).port}", "http")
+            opener.open(request, timeout=60).close()
+            stored_paths.add(object_path)
+        return status, body
+
+    generator, started_proxy, stored_paths = random.Random(0), concurrent.futures.Future(), set()
+    with FaultRelay(cluster.start_origin().port) as relay:
+        relay.rewrite = store_objects_of_manifest
         proxy = cluster.start_proxy(allowed=[relay.url])
-        key_list = origin.fetch(get_object_path(origin, "key-list"))
-        wait_until(lambda: list_copies(proxy.directory, key_list), "the key list at the proxy")
-        relay.paths.clear()
-        root_paths = {get_object_path(origin, "root")}
+        started_proxy.set_result(proxy)
         for index in range(8):
             files = {f"file{number}": generator.randbytes(4000) for number in range(200)}
             cluster.publish(files, f"app{index}", "--block-size=4K")
-            root_paths.add(get_object_path(origin, "root"))
             cluster.run_publisher_command("purge", f"app{index}/file0", "--quick",
                                           "--server", proxy.url, "--timeout=2m")
-            root_paths.add(get_object_path(origin, "root"))
-        paths = [path for path in relay.paths
-                 if path.startswith("/objects/") and path[1:] not in root_paths]
+        paths = [path for path in relay.targets if path.startswith("/objects/") and "?" not in path]
         assert 0 < len(paths) == len(set(paths))
+        assert stored_paths and stored_paths.isdisjoint(paths)
 
 
 def test_smallest_chunk_of_a_large_expired_file_is_purged(cluster, tmp_path):

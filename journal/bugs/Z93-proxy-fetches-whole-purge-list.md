@@ -30,4 +30,5 @@ Up to 16 MiB. A proxy still reads the whole list once after its start.
 `test_proxy_does_not_fetch_the_whole_list_again_at_each_purge` in tests/test_purge_remnants.py.
 
 That test failed once in 20 runs under load, with an unrecorded path. It forbade every repeated request, and delayed replies showed two that are no fetch of the purge list: the key list's, if its
-prefetch outlasts the first purge by a second, and that of a prefetch without a reply for 2.5 s. The test now counts from the key list's arrival on, and omits the root catalogs.
+prefetch outlasts the first purge by a second, and that of a prefetch without a reply for 2.5 s. Omitting those objects from the count was less strict. The test's relay now stores them in the proxy before it
+delivers their manifest, and any further request for them fails the test, as does a repeated one for another object.

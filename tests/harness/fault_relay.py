@@ -20,6 +20,7 @@ class RelayHandler(BaseHTTPRequestHandler):
         # A request that bypasses caches, or names ranges, is still a request for the same file.
         path = self.path.partition("?unique=")[0].partition("?ranges=")[0]
         relay.paths.append(path)
+        relay.targets.append(self.path)
         request_body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         connection = http.client.HTTPConnection("127.0.0.1", relay.target_port, timeout=120)
 
@@ -72,6 +73,7 @@ class FaultRelay(ThreadingHTTPServer):
         self.target_port = target_port
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.paths = []
+        self.targets = []  # The paths with their queries.
         self.is_cut = False
         self.drops_zenith_headers = False
         self.rewrite = lambda path, status, body: (status, body)
