@@ -45,8 +45,15 @@ after 256 later publishes, which five attempts did not reproduce.
 | A hung overlay that is unrelated to Zenith stops job starts | The mount table names layers only by the paths of their time, so only [a lookup](bugs/N4761-hung-overlay-blocks-jobs.md) shows that none is live. Nothing was built. |
 | Mount commands that share no lock can all fail | A command cannot tell which mount of a stack is its own, because `fusermount3` returns no mount ID. It was not reproduced, and nothing was built. |
 
+## Failures at sites
+
+| Bug | State |
+|---|---|
+| Misses on a slow WAN take all connections of a proxy | [Ending them would fail their reads](bugs/long-polls-block-all-reads.md#still-open). |
+
 ## Regressions that were kept
 
+- Behind nginx, a read [fails only after minutes](bugs/nginx-lock-fails-reads.md#cost) if its replica answers probes but sends no body.
 - A warm `ls -lR` on format 2 takes five to six times as long, because no answer depends on the caller's name any more.
 - An ordinary user's `zenith exec` is refused if a live subdirectory of the covered mount is bound in a directory that users can write.
 - A restarted mirror serves no manifest until it reaches the origin or a quorum.

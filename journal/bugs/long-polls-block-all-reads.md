@@ -24,3 +24,9 @@ their connections and warns. A long poll gets its normal answer, and a miss with
 ## Cost
 
 A mount whose long poll was ended learns of a revision at its next poll.
+
+## Still open
+
+A model that reviewed the fix let 450 reads wait for a WAN of 10 Mbit/s behind a proxy with 200 connections. Of another worker's 30 reads of cached files, 10 failed,
+and 6 before the fix. Those misses report a rate above 0, so none is ended. Ending them too was not built: a worker counts the progress of only four failed
+requests, so the waiting reads, which all succeeded, would then time out. `test_misses_on_a_slow_wan_leave_a_connection_for_hits` is expected to fail.

@@ -13,4 +13,5 @@ An outage that begins before the new list has arrived still gives `EIO`, since n
 
 **Cost.** One request for each mount and each change of an existing purge list, in format 2.
 
-**Test.** `test_redacted_directory_is_readable_in_an_outage_unless_it_has_changed`.
+**Test.** `test_redacted_directory_is_readable_in_an_outage_unless_it_has_changed`, which waits for the list.
+`test_redacted_directory_is_readable_in_an_outage_that_precedes_the_purge_list` does not, and is expected to fail.

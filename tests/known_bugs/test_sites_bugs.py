@@ -1,17 +1,20 @@
 """The open bugs of site caches, failover and prefetching."""
 
-import re
+import contextlib
+import http.server
+import socket
+import subprocess
+import threading
 import time
-from pathlib import Path
+import types
 
-import pytest
-
-from harness import wait_until
+from harness import find_free_port, wait_until
+from harness.repositories import find_largest_object
+from harness.third_party import run_nginx
 from history.conftest import start_relay  # noqa: F401
 from history.test_freshness import short_lifetime_cluster  # noqa: F401
-from test_replay_counts import format_reads
-
-pytestmark = pytest.mark.xfail(reason="listed in docs/known-issues.md", strict=False)
+from test_nginx_lock import run_nginx_route
+from test_purge_at_sites import CONTENT
 
 
 def test_short_lifetime_bounds_the_adoption_while_replicas_stall(
@@ -28,19 +31,64 @@ def test_short_lifetime_bounds_the_adoption_while_replicas_stall(
     wait_until(lambda: mount.get_revision() == revision, "the adoption", timeout=2)
 
 
-def test_large_traces_fit_in_the_documented_memory(cluster):
-    contents = {"bin/job": b"job", "lib/used": b"used"}
-    prefix = "opt/spack/linux-almalinux9-x86_64_v3/gcc-13.2.0/analysis/lib/python3.12/site-packages"
-    lines = [f"0 1 1 {prefix}/package{index // 500}/module{index}.py" for index in range(190_000)]
-    profile = "\n".join(["zenith-profile 1", *format_reads(contents, contents), *lines, ""])
-    releases = [f"release{index}" for index in range(8)]
-    cluster.start_origin()
-    for release in releases:
-        cluster.publish({**contents, ".zenith-profiles/job": profile}, release)
-    mount = cluster.start_mount()
-    for release in releases:
-        for name, content in contents.items():
-            assert (mount.path / release / name).read_bytes() == content
-        wait_until(lambda: f'replaying profile "{release}' in mount.read_log(), timeout=20)
-    status = Path(f"/proc/{mount.get_status()['worker_pid']}/status").read_text()
-    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 < 300_000_000
+def test_read_behind_nginx_times_out_if_the_replica_answers_only_probes(cluster, tmp_path):
+    origin, port = cluster.start_origin(), find_free_port()
+    cluster.publish({"file": CONTENT}, "release")
+    pack_path = find_largest_object(origin).relative_to(origin.directory)
+    replica = types.SimpleNamespace(port=port, url=f"http://127.0.0.1:{port}")
+    with contextlib.ExitStack() as stack:
+        silent_port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        stack.enter_context(run_nginx(
+            f"server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {origin.url}; }}"
+            f" location = /{pack_path} {{ proxy_pass {origin.url};"
+            f" if ($request_method = GET) {{ proxy_pass http://127.0.0.1:{silent_port}; }} }} }}",
+            tmp_path / "replica", port))
+        route = stack.enter_context(run_nginx_route(replica, tmp_path / "cache"))
+        path = cluster.start_mount("--timeout", "4s", **route).path / "release/file"
+        assert path.exists()
+        for _ in range(3):  # Under load, late answers to probes can let one read time out.
+            reader = stack.enter_context(subprocess.Popen(["cat", path], stdout=subprocess.DEVNULL))
+            stack.callback(reader.kill)
+            assert reader.wait(timeout=20) == 1
+
+
+class SlowReplicaHandler(http.server.BaseHTTPRequestHandler):
+    """Sends every object at 6 kB/s."""
+
+    def do_GET(self):
+        if not self.path.startswith("/objects/"):
+            return self.send_error(404)
+        self.send_response(200)
+        self.send_header("Content-Length", 1 << 20)
+        self.end_headers()
+        with contextlib.suppress(OSError):
+            for _ in range(1 << 14):
+                self.wfile.write(bytes(64))
+                time.sleep(0.01)
+
+
+def test_misses_on_a_slow_wan_leave_a_connection_for_hits(cluster):
+    def send_request(url, headers=""):
+        connection = stack.enter_context(socket.create_connection(("127.0.0.1", proxy.port), 10))
+        connection.sendall(f"GET {url} HTTP/1.1\r\nHost: replica\r\n{headers}\r\n".encode())
+        return connection
+
+    def read_cached_object():
+        with send_request(cached_url) as connection:
+            assert connection.recv(4096).startswith(b"HTTP/1.1 200")
+
+    connection_count, origin = 4, cluster.start_origin()
+    cached_url = f"{origin.url}/{find_largest_object(origin).relative_to(origin.directory)}"
+    with contextlib.ExitStack() as stack:
+        replica = stack.enter_context(
+            http.server.ThreadingHTTPServer(("127.0.0.1", 0), SlowReplicaHandler))
+        threading.Thread(target=replica.serve_forever, daemon=True).start()
+        stack.callback(replica.shutdown)
+        slow_url = f"http://127.0.0.1:{replica.server_port}"
+        proxy = cluster.start_proxy(f"--max-connections={connection_count}",
+                                    allowed=[origin, slow_url])
+        read_cached_object()
+        for _ in range(10):  # Under load, one report can have the rate 0, which frees a connection.
+            for _ in range(connection_count):
+                send_request(f"{slow_url}/objects/00/{'0' * 62}", "Connection: Zenith-Progress\r\n")
+            read_cached_object()
