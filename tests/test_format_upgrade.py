@@ -1,12 +1,14 @@
 """A repository of format version 1 stays readable for released nodes until it is upgraded."""
 
 import contextlib
+import os
 import pty
 import subprocess
 
 import pytest
 
 from harness import Cluster, Mount, run_zenith, wait_until
+from harness.system_mount import SystemMount, start_reader
 from harness.trees import write_tree
 from test_entry_metadata import ATTRIBUTES, LINKS, list_attributes, list_links, source  # noqa: F401
 
@@ -39,6 +41,37 @@ def test_publish_names_what_it_cannot_keep_until_the_upgrade(cluster, source):  
     cluster.origin.restart()
     cluster.publish(source, "other")
     assert get_format_version(cluster.replicas[0]) == 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a mount namespace")
+def test_new_mount_serves_attributes_while_a_container_holds_the_old_one(cluster, tmp_path):
+    tree = write_tree(tmp_path / "tree", {"file": "content"})
+    os.setxattr(tree / "file", "user.checksum", b"1234")
+    cluster.publish(tree, "app")
+    mount = SystemMount(cluster, tmp_path)
+    path = mount.path / "app/file"
+    mount.run_helper()
+    try:
+        with pytest.raises(OSError):
+            os.getxattr(path, "user.checksum")
+        with start_reader(["unshare", "--mount", "--propagation", "private"], path) as read_file:
+            cluster.run_publisher_command("upgrade-format", "--yes")
+            cluster.publish(tree, "app")
+            run_zenith("switch", mount.path)
+            run_zenith("reload", mount.path)
+            assert mount.unmount() == 0
+            mount.run_helper()
+            assert os.getxattr(path, "user.checksum") == b"1234"
+            assert read_file() == "content"
+    finally:
+        mount.unmount("--force", "--lazy")
+
+
+def test_reload_cannot_turn_attributes_on(cluster):
+    mount = cluster.start_mount()
+    run_zenith("reload", mount.path, "--set=no-xattrs=true")
+    run_zenith("reload", mount.path, "--set=no-xattrs=false", expected_exit_code=1)
+    wait_until(lambda: "--no-xattrs of a running mount cannot change" in mount.read_log())
 
 
 def test_upgrade_needs_a_confirmation_and_a_key_for_the_whole_tree(cluster, tmp_path):

@@ -47,6 +47,9 @@ MountServer::MountServer(Client* client, const Revision& first_revision, int dev
       inode_thread_(std::bind_front(&MountServer::RunInodeThread, this)) {
   SetResponseMemoryLimit(GetResponseMemoryBytes());
   state->omits_live_tree = options_.omits_live_tree;
+  state->omits_attributes = !options_.serves_attributes;
+  state->has_served_format_1 |= client->GetFormatVersion() < kMetadataFormatVersion;
+  has_served_format_1_ = state->has_served_format_1;
   state->variant_digest = options_.variants.ComputeDigest();
   // The previous daemon may have ended before it renewed their catalogs.
   std::vector<Revision> revisions = context_.table().ListRevisions();
@@ -69,6 +72,12 @@ MountServer::~MountServer() {
   if (reporter_.GetInterval()) warm_uses_.EndRound();
   reporter_.SendFinalReport();
   context_.client().Stop();
+}
+
+bool MountServer::IsReusable() {
+  if (!policy_.IsReusable()) return false;
+  return !has_served_format_1_ || !options_.serves_attributes ||
+         context_.client().GetFormatVersion() < kMetadataFormatVersion;
 }
 
 StatusOr<FileDescriptor> MountServer::OpenMount() const {

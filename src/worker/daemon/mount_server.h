@@ -58,7 +58,8 @@ class MountServer {
   void RunMaintenance();
 
   RevisionSwitcher& switcher() { return switcher_; }
-  bool IsReusable() { return policy_.IsReusable(); }
+  // True if a new mount may use this connection instead of a new one.
+  bool IsReusable();
   Status CheckHealth() const { return control_.CheckHealth(); }
   const InodeTable& table() const { return context_.table(); }
   const WalkGuard& walks() const { return walks_; }
@@ -80,6 +81,7 @@ class MountServer {
 
   const MountServerOptions options_;
   const dev_t device_number_;
+  bool has_served_format_1_ = false;
   std::atomic<bool> has_inode_work_ = false;  // Wakes inode_thread_.
   std::atomic<bool> is_stopping_ = false;     // No lookup waits for a drop that will never run.
   MountContext context_;

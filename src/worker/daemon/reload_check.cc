@@ -162,6 +162,8 @@ Status CheckReload(ClientOptions client, const MountServerOptions& server, const
   // Working directories and bind mounts would keep the live directories that they have.
   if (server.omits_live_tree != state.omits_live_tree)
     return MakeFixedOptionError("--no-live-tree");
+  if (server.serves_attributes && state.omits_attributes)
+    return MakeFixedOptionError("--no-xattrs");
   const MountInputs& current = handover.inputs;
   ZENITH_ASSIGN_OR_RETURN(const auto store, FindStoreDirectory(client.fetch));
   client.mount_id = ComputeMountId(client, handover.mount_point, store.value_or(""));

@@ -32,6 +32,9 @@ struct SharedState {
   uint32_t variant_digest;              // Of the VariantLinks that the kernel has cached.
   SignerHistory signers;                // Version 0.3.0 and older leave it unchanged.
   std::atomic<bool> hides_set_id_bits;  // See AttributeEncoder.
+  // In either case, the kernel may have stopped asking for extended attributes for good.
+  bool has_served_format_1;
+  bool omits_attributes;
   JournalStorage journal;
   SharedTrustRecord trust_record;  // Unused journal slots in version 0.3.0 and older.
   NodeStorage nodes;
