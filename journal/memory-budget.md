@@ -80,8 +80,8 @@ under 256 MiB then left the daemon at 56 MiB, with no kill, and jobs started wit
 
 - Counting inodes was not enough: with names of 250 bytes, the daemon was killed in a loop under 128 MiB. Long names now count as several inodes.
 - Records have one free list per size, so absent names of every length filled each list in turn. They no longer grow a table that has reached its size.
-  A published tree whose parts have very different name lengths can still do that. Merging free records was rejected on paper, because a replayed
-  request may name a freed record.
+  A published tree whose parts have very different name lengths could still do that. Merging free records was rejected on paper, because a replayed
+  request may name a freed record. It was [built later](mount-bounds.md#the-inode-table).
 
 ## Listing ahead under a limit
 

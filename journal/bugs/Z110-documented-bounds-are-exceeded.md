@@ -40,7 +40,7 @@ None.
 
 ## Tests
 
-`test_large_traces_fit_in_the_documented_memory` shows 1. `test_a_wrong_trace_wastes_a_bounded_amount_of_whole_packs` guards 2; before the fix, its
+[A later change](../mount-bounds.md#a-job-of-190000-files) fixed 1 for a job with a known trace. `test_a_wrong_trace_wastes_a_bounded_amount_of_whole_packs` guards 2; before the fix, its
 job needed 1 KB and fetched 157 MB.
 
 `test_holes_of_a_file_with_many_extents_are_not_counted` in tests/known_bugs/test_mount_bugs.py shows the sparse file.

@@ -78,11 +78,18 @@ std::string EncodeProfile(const Profile& profile) {
 }
 
 StatusOr<Profile> DecodeProfile(std::string_view text) {
+  Profile profile;
+  ZENITH_RETURN_IF_ERROR(
+      VisitProfileSteps(text, [&](ProfileStep step) { profile.push_back(std::move(step)); }));
+  return profile;
+}
+
+Status VisitProfileSteps(std::string_view text, absl::FunctionRef<void(ProfileStep)> visit) {
   if (text.size() > kMaxProfileBytes) {
     return DataLossError("profile of {} bytes exceeds {}", text.size(), kMaxProfileBytes);
   }
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  Profile profile;
+  size_t step_count = 0;
   bool has_header = false;
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     std::string_view line = TakeField(text, '\n');
@@ -90,8 +97,9 @@ StatusOr<Profile> DecodeProfile(std::string_view text) {
     if (line.empty()) continue;
     if (line.starts_with('#')) {
       std::optional<ProfileStep> step = DecodeMetadataStep(line);
-      if (step && line.size() <= kMaxLineBytes && profile.size() < kMaxProfileSteps) {
-        profile.push_back(*std::move(step));
+      if (step && line.size() <= kMaxLineBytes && step_count < kMaxProfileSteps) {
+        ++step_count;
+        visit(*std::move(step));
       }
       continue;
     }
@@ -105,16 +113,16 @@ StatusOr<Profile> DecodeProfile(std::string_view text) {
       continue;
     }
     if (!has_header) break;
-    if (profile.size() == kMaxProfileSteps) {
+    if (step_count++ == kMaxProfileSteps) {
       return DataLossError("profile has more than {} steps", kMaxProfileSteps);
     }
     StatusOr<ProfileStep> range = DecodeRange(line);
     if (!range.ok()) return AddContext(range.status(), fmt::format("line {}", line_number));
-    profile.push_back(*std::move(range));
+    visit(*std::move(range));
   }
   if (!has_header)
     return DataLossError("not a profile: expected \"{}{}\"", kHeaderPrefix, kVersion);
-  return profile;
+  return OkStatus();
 }
 
 }  // namespace zenith

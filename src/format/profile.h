@@ -1,6 +1,8 @@
 // Access profiles: what a job first touched, in order. docs/trace-protocol.md has the text form.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -48,5 +50,7 @@ std::string EncodeProfile(const Profile& profile);
 // Ignores a byte-order mark, carriage returns, empty lines and comments. Errors
 // name the line.
 StatusOr<Profile> DecodeProfile(std::string_view text);
+// Like DecodeProfile, but keeps no step. `visit` may get some steps before an error.
+Status VisitProfileSteps(std::string_view text, absl::FunctionRef<void(ProfileStep)> visit);
 
 }  // namespace zenith

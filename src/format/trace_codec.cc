@@ -56,7 +56,7 @@ std::string EncodeSetMessage(std::string_view magic, const TraceSet& set,
     write_content(content, [&](ByteWriter& writer) { write_set(writer, part); });
     return content;
   };
-  const TraceSet head = MakeTraceSet(set.paths, set.traces, kVersion1TraceLimits);
+  TraceSet head = MakeTraceSet(set.paths, set.traces, kVersion1TraceLimits);
   const ByteWriter head_content = encode_content(head, WriteVersion1TraceSet);
   const bool does_head_fit = head_content.bytes().size() <= kMaxContentBytes;
   if (does_head_fit && std::ranges::none_of(head.traces, [](const TraceSet::Member& trace) {
@@ -66,6 +66,7 @@ std::string EncodeSetMessage(std::string_view magic, const TraceSet& set,
     std::string message = EncodeMessage(magic, head_content);
     if (message.size() <= kMaxTraceMessageBytes) return message;
   }
+  head = {};  // Frees its memory for `part`.
   const ByteWriter empty_content;
   const auto shorten = [](TraceSet part) {
     const size_t step_count = part.CountSteps();

@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 
 #include "format/wire_fields.h"
 
@@ -132,19 +134,29 @@ bool IsValidPrefix(std::string_view prefix) {
 }  // namespace
 
 void WriteVersion1TraceSet(ByteWriter& writer, const TraceSet& set) {
-  std::vector<std::pair<std::string, uint32_t>> paths;
-  for (uint32_t index = 0; index < set.paths.size(); ++index) {
-    paths.emplace_back(set.paths.GetPath(index), index);
-  }
-  std::ranges::stable_sort(paths);
+  // A string for each path would take several times the memory of `set`.
+  const auto copy_path = [&](uint32_t index, std::string& path) -> const std::string& {
+    const auto [prefix, name] = set.paths.GetSplitPath(index);
+    if (path.assign(prefix).append(name).ends_with('/')) path.pop_back();
+    return path;
+  };
+  std::array<std::string, 2> buffers;
+  std::vector<uint32_t> indexes(set.paths.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, [&](uint32_t left, uint32_t right) {
+    if (set.paths.GetDirectory(left) == set.paths.GetDirectory(right))
+      return set.paths.GetName(left) < set.paths.GetName(right);
+    return copy_path(left, buffers[0]) < copy_path(right, buffers[1]);
+  });
   // A directory's name sorts before its listing, and both have one path.
-  std::vector<uint32_t> new_indexes(paths.size());
+  std::vector<uint32_t> new_indexes(indexes.size());
   uint32_t path_count = 0;
   ByteWriter path_writer;
   SortedStringWriter strings;
-  for (size_t position = 0; position < paths.size(); ++position) {
-    const auto& [path, index] = paths[position];
-    if (position == 0 || path != paths[position - 1].first) {
+  for (const uint32_t index : indexes) {
+    // The other buffer holds the last written path, to which `strings` refers.
+    const std::string& path = copy_path(index, buffers[path_count % 2]);
+    if (path_count == 0 || path != buffers[1 - path_count % 2]) {
       strings.WriteString(path_writer, path);
       path_writer.WriteVarint(set.paths.GetFileSize(index));
       ++path_count;

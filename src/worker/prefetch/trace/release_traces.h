@@ -38,7 +38,8 @@ struct ReleaseTraces {
   // Path indexes by the hash of the masked path, where that is unique.
   const absl::flat_hash_map<size_t, std::optional<uint32_t>> masked_paths;
   const uint64_t memory_bytes =
-      kKiB + model.EstimateMemoryBytes() + catalogs.size() * sizeof(ObjectRef);
+      kKiB + model.EstimateMemoryBytes() + catalogs.size() * sizeof(ObjectRef) +
+      masked_paths.capacity() * sizeof(decltype(masked_paths)::value_type);
   mutable std::atomic<uint64_t> replay_count = 0;  // The jobs that have started to replay them.
 };
 

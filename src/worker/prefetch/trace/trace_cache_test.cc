@@ -5,12 +5,11 @@
 namespace zenith {
 namespace {
 
-ReleaseTracesPtr MakeTraces() {
+ReleaseTracesPtr MakeTraces(TraceOrigin origin = TraceOrigin::kLearned) {
   Trace trace;
   for (int index = 0; index < 1000; ++index)
     trace.steps.push_back({std::to_string(index), 100, 0, 100});
-  return std::make_shared<ReleaseTraces>("app", TraceBundle{BuildTraceSet({&trace, 1})},
-                                         TraceOrigin::kLearned);
+  return std::make_shared<ReleaseTraces>("app", TraceBundle{BuildTraceSet({&trace, 1})}, origin);
 }
 
 // Acquires traces until `cache` refuses. Each job has its own key if `key_step` is 1.
@@ -35,6 +34,10 @@ TEST(TraceCacheTest, TracesInUseAndTheirReplaysStayWithinTheCapacity) {
   EXPECT_GT(jobs.size(), 5 * release_count);
   EXPECT_LT(jobs.size(), capacity_bytes / 8000);
   EXPECT_EQ(jobs.front().get(), jobs.back().get());
+}
+
+TEST(TraceCacheTest, AProfileIsChargedForItsMaskedPaths) {
+  EXPECT_GT(MakeTraces(TraceOrigin::kProfile)->memory_bytes, MakeTraces()->memory_bytes);
 }
 
 TEST(TraceCacheTest, KeepsTracesInUseHoweverManyOthersAreInserted) {

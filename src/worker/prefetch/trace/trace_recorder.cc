@@ -116,8 +116,9 @@ bool TraceRecorder::IsMostlyReadAhead(const ProfileStep& read) const {
 }
 
 TraceSet TraceRecorder::BuildSet(std::span<const Step> recorded_steps) const {
-  TraceSet::Member trace{.attributes = {.is_truncated = is_truncated()}};
-  std::vector<TraceSet::Step>& steps = trace.steps;
+  std::vector<TraceSet::Member> traces = {{.attributes = {.is_truncated = is_truncated()}}};
+  std::vector<TraceSet::Step>& steps = traces.front().steps;
+  steps.reserve(recorded_steps.size());
   std::vector<bool> is_read(paths_.table().size());
   std::vector<bool> has_ranges(is_read.size());
   for (const Step& step : recorded_steps) {
@@ -138,7 +139,7 @@ TraceSet TraceRecorder::BuildSet(std::span<const Step> recorded_steps) const {
     steps.push_back(step);
   }
   MergeRanges(std::move(range_positions), steps);
-  return MakeTraceSet(paths_.table(), {std::move(trace)});
+  return MakeTraceSet(paths_.table(), std::move(traces));
 }
 
 }  // namespace zenith

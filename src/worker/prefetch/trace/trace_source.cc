@@ -62,28 +62,30 @@ StatusOr<ReleaseTracesPtr> TraceSource::ReadProfiles(const std::string& release,
   }
   ZENITH_RETURN_IF_ERROR(status);
 
-  std::vector<Trace> traces;
+  PathInterner paths;
+  std::vector<TraceSet::Member> traces;
   for (size_t index = 0; index < texts.size(); ++index) {
     const std::string description = Quote(
         *JoinStepPath(release, fmt::format("{}/{}", kProfileDirectoryName, files[index].name)));
-    StatusOr<Profile> profile = DecodeProfile(std::exchange(texts[index], {}));
-    if (!profile.ok()) {
-      context_.errors().AddWarning(
-          fmt::format("ignoring profile {}: {}", description, profile.status()));
+    TraceSet::Member trace;
+    size_t step_count = 0;
+    const auto add_step = [&](ProfileStep step) {
+      ++step_count;
+      std::optional<std::string> path = JoinStepPath(release, step.path);
+      if (!path) return;
+      step.path = *std::move(path);
+      trace.steps.push_back(InternStep(paths, step));
+    };
+    status = VisitProfileSteps(std::exchange(texts[index], {}), add_step);
+    if (!status.ok()) {
+      context_.errors().AddWarning(fmt::format("ignoring profile {}: {}", description, status));
       continue;
     }
-    LogInfo("replaying profile {} of {} steps for the jobs that match it", description,
-            profile->size());
-    Profile& steps = traces.emplace_back().steps;
-    for (ProfileStep& step : *profile) {
-      std::optional<std::string> path = JoinStepPath(release, step.path);
-      if (!path) continue;
-      step.path = *std::move(path);
-      steps.push_back(std::move(step));
-    }
+    LogInfo("replaying profile {} of {} steps for the jobs that match it", description, step_count);
+    traces.push_back(std::move(trace));
   }
-  return std::make_shared<ReleaseTraces>("", TraceBundle{BuildTraceSet(traces)},
-                                         TraceOrigin::kProfile);
+  TraceSet set = MakeTraceSet(std::exchange(paths, {}).table(), std::move(traces));
+  return std::make_shared<ReleaseTraces>("", TraceBundle{std::move(set)}, TraceOrigin::kProfile);
 }
 
 void TraceSource::LoadProfiles(const ObjectRef& root, const std::string& release,
