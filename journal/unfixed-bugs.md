@@ -66,6 +66,7 @@ after 256 later publishes, which five attempts did not reproduce.
 
 ## Seen, and left alone
 
+- Eight jobs of 100,000 traced files get the daemon killed under 256 MiB. [Two attempts](mount-bounds.md#several-large-jobs-under-256-mib) did not end that.
 - The guard misses a symlink to `/mnt/repo/x/v6/share/x` when `x/v6` is removed, as 0.5.0 does. It also skips a catalog that the origin cannot read.
 - While a release inherits its traces, `profile show` calls its predecessor's `EXACT`, `export` stores the provisional entries, and a proxy of 0.5.0 can report the predecessor's push as complete.
 - `zenith reload` and `zenith exec` wait for a frozen cache disk, and so does an unmount if the proxy fails too.

@@ -4,6 +4,7 @@ import mmap
 import os
 import random
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -144,6 +145,30 @@ def test_a_directory_that_is_read_much_later_is_not_preloaded_with_its_sibling(
     wait_until(lambda: count_cached_bytes("middle") > 2 << 20)
     assert count_cached_bytes("package/early") > 0
     assert count_cached_bytes("package/late") == 0
+
+
+def test_a_job_that_locks_more_traced_pages_than_the_limit(cluster, limited_mount):
+    """Preloaded pages count against the mount's cgroup, which cannot reclaim locked ones."""
+    file_bytes = 2 << 20
+    files = {f"{index:03}": random.Random(index).randbytes(file_bytes - 8) + b"%8d" % index
+             for index in range(100)}
+    profile = "".join(f"0 {file_bytes} {file_bytes} {name}\n" for name in files)
+    files[".zenith-profiles/job"] = "zenith-profile 1\n" + profile
+    limited_mount.wait_for_revision(cluster.publish(files, "/app")["revision"])
+    script = """
+import ctypes, mmap, sys, time
+assert ctypes.CDLL(None).mlockall(2) == 0  # MCL_FUTURE
+mappings = []
+for index in range(100):
+    with open(f"{sys.argv[1]}/{index:03}") as file:
+        mappings.append(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+    assert int(mappings[-1][-8:]) == index
+    time.sleep(0.01)
+"""
+    run_zenith("run", limited_mount.path, "--", sys.executable, "-c", script,
+               limited_mount.path / "app")
+    metrics = run_zenith("status", limited_mount.path, "--metrics").stdout
+    assert sum_metric(metrics, "zenith_mount_preloaded_bytes_total") < LIMIT_BYTES
 
 
 def test_lookups_of_absent_names_of_every_length(cluster, limited_mount):

@@ -15,6 +15,40 @@ namespace {
 constexpr uint64_t kArenaBytes = 64 * kMiB;
 constexpr uint64_t kLimitedStackBytes = kMiB;
 
+struct MemoryLimit {
+  uint64_t limit_bytes = 0;
+  std::string cgroup_directory;  // Empty for the machine's memory.
+};
+
+std::string ReadTextOrEmpty(const std::string& path) {
+  return ReadFile(GetRealFileSystem(), path, kMiB).value_or("");
+}
+
+MemoryLimit FindMemoryLimit(const std::string& root_directory) {
+  MemoryLimit lowest{static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize()};
+  const std::string cgroups = ReadTextOrEmpty(root_directory + "/proc/self/cgroup");
+  // Each line is "ID:CONTROLLERS:PATH". Version 2 has no controllers.
+  for (const std::string_view line : SplitText(cgroups, '\n')) {
+    const std::vector<std::string_view> fields = SplitText(line, ':');
+    if (fields.size() < 3) continue;
+    const bool is_version_1 = std::ranges::count(SplitText(fields[1], ','), "memory") > 0;
+    if (!is_version_1 && !fields[1].empty()) continue;
+    const std::string_view path = line.substr(fields[0].size() + fields[1].size() + 2);
+    std::string directory =
+        root_directory + (is_version_1 ? "/sys/fs/cgroup/memory" : "/sys/fs/cgroup");
+    for (const std::string_view name : SplitText(path, '/')) {
+      directory.append("/").append(name);
+      for (const char* file : {"/memory.limit_in_bytes", "/memory.max", "/memory.high"}) {
+        const std::string text = ReadTextOrEmpty(directory + file);
+        const uint64_t limit_bytes =
+            ParseUint64(text.substr(0, text.find('\n'))).value_or(UINT64_MAX);
+        if (limit_bytes < lowest.limit_bytes) lowest = {limit_bytes, directory};
+      }
+    }
+  }
+  return lowest;
+}
+
 }  // namespace
 
 uint64_t GetResourceLimit(int resource) {
@@ -23,29 +57,19 @@ uint64_t GetResourceLimit(int resource) {
 }
 
 uint64_t ReadMemoryLimit(const std::string& root_directory) {
-  const auto read_text = [&](const std::string& path) {
-    return ReadFile(GetRealFileSystem(), root_directory + path, kMiB).value_or("");
-  };
-  uint64_t limit_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
-  const std::string cgroups = read_text("/proc/self/cgroup");
-  // Each line is "ID:CONTROLLERS:PATH". Version 2 has no controllers.
-  for (const std::string_view line : SplitText(cgroups, '\n')) {
-    const std::vector<std::string_view> fields = SplitText(line, ':');
-    if (fields.size() < 3) continue;
-    const bool is_version_1 = std::ranges::count(SplitText(fields[1], ','), "memory") > 0;
-    if (!is_version_1 && !fields[1].empty()) continue;
-    const std::string_view path = line.substr(fields[0].size() + fields[1].size() + 2);
-    std::string directory = is_version_1 ? "/sys/fs/cgroup/memory" : "/sys/fs/cgroup";
-    for (const std::string_view name : SplitText(path, '/')) {
-      directory.append("/").append(name);
-      for (const char* file : {"/memory.limit_in_bytes", "/memory.max", "/memory.high"}) {
-        const std::string text = read_text(directory + file);
-        limit_bytes = std::min(limit_bytes,
-                               ParseUint64(text.substr(0, text.find('\n'))).value_or(UINT64_MAX));
-      }
-    }
+  return FindMemoryLimit(root_directory).limit_bytes;
+}
+
+uint64_t ReadUnevictableBytes(const std::string& root_directory) {
+  const std::string directory = FindMemoryLimit(root_directory).cgroup_directory;
+  const std::string text = directory.empty() ? "" : ReadTextOrEmpty(directory + "/memory.stat");
+  uint64_t byte_count = 0;
+  for (const std::string_view line : SplitText(text, '\n')) {
+    // In version 1, only the second name includes the descendants.
+    if (line.starts_with("unevictable ") || line.starts_with("total_unevictable "))
+      byte_count = std::max(byte_count, ParseUint64(line.substr(line.find(' ') + 1)).value_or(0));
   }
-  return limit_bytes;
+  return byte_count;
 }
 
 Status AddResourceLimits(const Status& status) {

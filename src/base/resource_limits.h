@@ -16,6 +16,9 @@ uint64_t GetResourceLimit(int resource);
 // ancestors, in version 1 or 2. `root_directory` is the prefix of /proc and /sys.
 uint64_t ReadMemoryLimit(const std::string& root_directory = "");
 
+// Returns the locked memory of the cgroup that has that limit, or 0 if no cgroup has it.
+uint64_t ReadUnevictableBytes(const std::string& root_directory = "");
+
 // Appends the memory and file size limits in force to an error, since they make many unrelated
 // calls fail.
 Status AddResourceLimits(const Status& status);

@@ -1,7 +1,9 @@
 #include "worker/content/memory_budget.h"
 
 #include <algorithm>
+#include <atomic>
 
+#include "base/clock.h"
 #include "base/resource_limits.h"
 #include "base/text.h"
 
@@ -20,6 +22,8 @@ constexpr uint64_t kMinBudgetBytes = 32 * kMiB;
 constexpr uint64_t kInodeBytes = 200;
 // A drop of this many takes half a minute.
 constexpr uint64_t kMaxInodeCount = 8'000'000;
+// Meanwhile, at most the lookahead is preloaded.
+constexpr std::chrono::milliseconds kLockedMemoryCheckInterval{20};
 
 uint64_t GetMemoryLimit() {
   static const uint64_t kLimitBytes = ReadMemoryLimit();
@@ -51,5 +55,15 @@ uint64_t ComputeMaxInodeCount(uint64_t limit_bytes) {
 uint64_t GetMaxInodeCount() { return ComputeMaxInodeCount(GetMemoryLimit()); }
 
 uint64_t GetPageCacheLookaheadBytes() { return GetMemoryLimit() / (IsMemoryScarce() ? 32 : 16); }
+
+bool HasExcessLockedMemory() {
+  static std::atomic<MonotonicTime> next_check_time;
+  static std::atomic<bool> has_excess;
+  if (const MonotonicTime now = GetMonotonicTime(); now >= next_check_time.load()) {
+    next_check_time = now + kLockedMemoryCheckInterval;
+    has_excess = ReadUnevictableBytes() > GetMemoryLimit() / 8;
+  }
+  return has_excess;
+}
 
 }  // namespace zenith

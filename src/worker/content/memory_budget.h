@@ -52,4 +52,9 @@ uint64_t GetMaxInodeCount();
 // Its reclaim would evict a longer lookahead before its use.
 uint64_t GetPageCacheLookaheadBytes();
 
+// True while over an eighth of the cgroup's limit is locked. A job that locks preloaded pages makes
+// them unreclaimable in the mount's cgroup, so none may be added. Pages that a job reads itself
+// count against its own. Reads /sys at most every 20 ms. Thread-safe.
+bool HasExcessLockedMemory();
+
 }  // namespace zenith

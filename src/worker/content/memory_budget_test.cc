@@ -50,6 +50,17 @@ TEST_F(MemoryLimitTest, IsTheLowestOfACgroupAndItsAncestors) {
   EXPECT_EQ(ReadMemoryLimit(root_.path()), 200'000'000);
 }
 
+TEST_F(MemoryLimitTest, LockedMemoryIsThatOfTheLimitingCgroup) {
+  WriteFile("proc/self/cgroup", "0::/slice/mount\n");
+  WriteFile("sys/fs/cgroup/slice/memory.stat", "anon 1\nunevictable 8192\n");
+  WriteFile("sys/fs/cgroup/slice/mount/memory.stat", "unevictable 0\ntotal_unevictable 4096\n");
+  EXPECT_EQ(ReadUnevictableBytes(root_.path()), 0);
+  WriteFile("sys/fs/cgroup/slice/memory.max", "300000000\n");
+  EXPECT_EQ(ReadUnevictableBytes(root_.path()), 8192);
+  WriteFile("sys/fs/cgroup/slice/mount/memory.max", "200000000\n");
+  EXPECT_EQ(ReadUnevictableBytes(root_.path()), 4096);
+}
+
 TEST_F(MemoryLimitTest, UsesOnlyTheMemoryControllerOfVersion1) {
   WriteFile("proc/self/cgroup", "5:cpu:/other\n4:blkio,memory:/job\n");
   WriteFile("sys/fs/cgroup/memory/other/memory.limit_in_bytes", "1000\n");

@@ -321,8 +321,9 @@ bool PrefetchExecutor::AdvanceQueue(std::deque<BatchPtr>& queue) {
   }
   const uint64_t slice_bytes = batch->is_waiting ? 0 : ChooseSliceBytes(*stream, batch->is_guess);
   if (slice_bytes == 0) return false;
-  PreloadTarget* target =
-      stream->target == PrefetchTarget::kPageCache ? GetPreloadTarget() : nullptr;
+  PreloadTarget* target = stream->target == PrefetchTarget::kPageCache && !HasExcessLockedMemory()
+                              ? GetPreloadTarget()
+                              : nullptr;
   const bool is_watched =
       target != nullptr && batch->plan.on_hidden_accesses && target->CanWatchAccesses();
   if (batch->plan.is_untraced && !is_watched) target = nullptr;
