@@ -45,6 +45,19 @@ def test_standby_takes_over_from_an_origin_with_a_full_disk(cluster, start_stand
         publish_to_origins(cluster, [standby], "second", {"file": "second"})
 
 
+def test_origin_with_standby_option_serves_during_the_recovery_after_a_crash(cluster):
+    replicas = start_group(cluster)
+    origin = cluster.origin
+    origin.arguments.append("--standby")
+    origin.restart()
+    revision = publish(cluster, "first")
+    for server in (*replicas[1:], origin):
+        server.kill()
+    origin.start()
+    wait_for_problem(origin, "recovery needs all 3 replicas")
+    origin.wait_for_revision(revision)
+
+
 def test_replicas_follow_a_successor_that_is_forced_on_an_empty_disk(
         cluster, start_standby):  # noqa: F811
     start_group(cluster, 1)

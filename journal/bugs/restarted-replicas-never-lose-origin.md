@@ -14,7 +14,8 @@ Only an upstream that had answered as an origin could count as unreachable.
 
 ## Fix
 
-A replica has also lost the origin if all its upstreams fail, other than the confirming replicas.
+A replica has also lost the origin if all its upstreams fail, other than the confirming replicas,
+[unless it follows the origin through those](chained-replicas-cause-endless-takeovers.md).
 
 ## Open
 

@@ -14,7 +14,7 @@ The directory held the current epoch, so the server took itself for the origin, 
 
 ## Fix
 
-With `--standby`, a server whose epoch is not closed waits while a voter has had a heartbeat in that epoch within 1.5 s. If that still holds after 3 s, the heartbeats are
+With `--standby`, a server whose epoch is not closed waits while a voter has had a heartbeat in that epoch within 1.5 s. If that holds at one voter for 3 s, the heartbeats are
 another process's, and it becomes a standby. Its offers always name its URL. The simulated replicas now learn of a standby only from an offer.
 
 ## Cost

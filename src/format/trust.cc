@@ -220,8 +220,10 @@ Status CheckFormerRootKeysStayInReach(std::string_view bytes, const ObjectLoader
           list.previous_root_key->ToHex(), kMaxChainLength, kMaxChainBytes / kMiB, from_next.length,
           from_next.byte_count / kMiB);
     }
-    ZENITH_ASSIGN_OR_RETURN(const std::string list_bytes,
-                            LoadVerifiedObject(loader, *list.previous));
+    StatusOr<std::string> loaded = LoadVerifiedObject(loader, *list.previous);
+    // The keys behind a lost list are out of reach too.
+    if (absl::IsNotFound(loaded.status()) || absl::IsDataLoss(loaded.status())) break;
+    ZENITH_ASSIGN_OR_RETURN(const std::string list_bytes, std::move(loaded));
     ZENITH_ASSIGN_OR_RETURN(list, DecodeKeyList(list_bytes));
     if (from_current.length == 0) may_use_reserve = list.signing_keys != next.signing_keys;
     if (!from_rotation && list.previous_root_key) from_rotation.emplace();

@@ -130,6 +130,18 @@ TEST_F(TrustTest, OriginKeepsAFormerRootKeyInReachUntilTheNextRotation) {
   EXPECT_OK(add_lists(1, third_root, false));
 }
 
+TEST_F(TrustTest, OriginAcceptsAKeyListAfterItHasLostAnOldOne) {
+  BeginNextKeyList();
+  StoreKeyList(root_);
+  const auto check_list = [this](const Status& error) {
+    return CheckFormerRootKeysStayInReach(
+        objects_[list_ref_], [&](const ObjectRef&) -> StatusOr<std::string> { return error; });
+  };
+  EXPECT_OK(check_list(NotFoundError("absent")));
+  EXPECT_OK(check_list(DataLossError("corrupt")));
+  EXPECT_THAT(check_list(UnavailableError("EIO")), HasError(StatusCode::kUnavailable, "EIO"));
+}
+
 TEST_F(TrustTest, RefusesUnlistedSigningKey) {
   EXPECT_THAT(Verify(SignManifest(1, other_)),
               HasError(StatusCode::kUnauthenticated, "not permit"));

@@ -362,6 +362,7 @@ class ReplicaServerImpl final : public ReplicaServer {
       ReplicaState({.instance = instance_,
                     .url = options_.url,
                     .default_name = MakeDefaultName(options_),
+                    .upstream_urls = options_.upstream_urls,
                     .is_restored_copy = repository_->IsRestoredCopy(),
                     .allows_old_manifest = options_.allows_old_manifest},
                    MigrateNodeRecord(*repository_)),

@@ -66,14 +66,12 @@ Status Recovery::HandleStatuses() {
     YieldToSuccessor(origin_, transition_, successor->url, successor->status);
     return OkStatus();
   }
-  // Right after a crash, the heartbeat may be one of this server's previous process.
-  if (const NodeResponse* holder = FindHeartbeatOfOwnEpoch(origin_)) {
-    if (state_.start_time - origin_.start_time < 2 * kMaxHeartbeatGap) {
-      state_.is_behind = true;
-      return UnavailableError("another process may still run with the epoch of this directory");
-    }
+  if (const NodeResponse* holder = TrackHeartbeatsOfOwnEpoch(origin_, transition_.now())) {
     YieldToSuccessor(origin_, transition_, holder->url, holder->status);
     return OkStatus();
+  }
+  if (!state_.heartbeat_start_times.empty()) {
+    return UnavailableError("another process may still run with the epoch of this directory");
   }
   // Any web server may answer at the URL of a removed replica.
   for (const auto& [url, error] : state_.query.rejections) {

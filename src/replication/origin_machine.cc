@@ -31,7 +31,6 @@ void Start(OriginState& state, Transition& transition) {
   const OriginConfig& config = state.config;
   NodeRecord& record = transition.record();
   state.readiness = UnavailableError("the origin is recovering");
-  state.start_time = transition.now();
   state.is_intact = IsIntact(config, record, transition.head());
   record.is_witnessed = false;
   if (transition.head() == nullptr && record.role == Role::kOrigin) {

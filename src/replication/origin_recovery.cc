@@ -48,7 +48,8 @@ void Recovery::FailAttempt(const Status& error) {
   transition_.Log(LogLevel::kWarning, fmt::format("not accepting publishes yet: {}", error), error);
   // Serve the manifest during recovery if no object was lost and nothing indicates an old disk.
   origin_.is_serving = !origin_.is_standby && origin_.revision_before_loss == 0 &&
-                       (state_.is_head_current || (origin_.is_intact && !state_.is_behind));
+                       (state_.is_head_current || (origin_.is_intact && !state_.is_behind &&
+                                                   state_.heartbeat_start_times.empty()));
 }
 
 // Returns false while the query is running.

@@ -70,9 +70,9 @@ bool IsDemotedBy(const OriginState& state, const NodeStatus& status);
 // Returns the response of the recovery's query whose epoch a starting origin must not replace.
 const NodeResponse* FindSuccessor(const OriginState& state);
 // For a server with --standby on an intact directory, which may be an image of the running
-// origin's. Returns a response of the recovery's query with a recent heartbeat in that directory's
-// epoch.
-const NodeResponse* FindHeartbeatOfOwnEpoch(const OriginState& state);
+// origin's. Updates `heartbeat_start_times` from the recovery's query, and returns the response of
+// a replica that keeps receiving heartbeats in that directory's epoch.
+const NodeResponse* TrackHeartbeatsOfOwnEpoch(OriginState& state, MonotonicTime now);
 // Whether the responses of this attempt and the earlier ones let a standby take over.
 bool ShouldTakeOver(OriginState& state, const Transition& transition);
 // Removes the responses whose revision too few replicas have reached for it to be confirmed.

@@ -155,8 +155,11 @@ const NodeResponse* FindSuccessor(const OriginState& state) {
   return nullptr;
 }
 
-const NodeResponse* FindHeartbeatOfOwnEpoch(const OriginState& state) {
-  const RecoveryState& recovery = *state.recovery;
+// One heartbeat proves nothing: a pause or partition can delay that of this server's previous
+// process for any time.
+const NodeResponse* TrackHeartbeatsOfOwnEpoch(OriginState& state, MonotonicTime now) {
+  RecoveryState& recovery = *state.recovery;
+  auto start_times = std::exchange(recovery.heartbeat_start_times, {});
   if (!state.config.is_standby || state.is_standby || !state.leader.replicas.empty() ||
       !recovery.own_epoch || recovery.own_epoch->last_revision) {
     return nullptr;
@@ -166,7 +169,9 @@ const NodeResponse* FindHeartbeatOfOwnEpoch(const OriginState& state) {
     // A replica's start also resets its silence, but ends its vote.
     if (status.is_voter && status.epoch && status.epoch->id == recovery.own_epoch->id &&
         status.origin_silence.value_or(kMaxOriginSilence) < kMaxHeartbeatGap) {
-      return &response;
+      const MonotonicTime start_time = start_times.emplace(response.url, now).first->second;
+      if (recovery.start_time - start_time >= 2 * kMaxHeartbeatGap) return &response;
+      recovery.heartbeat_start_times[response.url] = start_time;
     }
   }
   return nullptr;

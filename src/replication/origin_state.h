@@ -80,6 +80,8 @@ struct RecoveryState {
   // By URL, the error of each replica whose latest reply was rejected. It may hold any revision.
   std::map<std::string, Status> rejections;
   bool is_behind = false;
+  // By URL, since when each attempt has found a recent heartbeat in `own_epoch` at that replica.
+  std::map<std::string, MonotonicTime> heartbeat_start_times;
   bool has_seen_origin_url = false;  // A replica follows a server that has taken over.
 
   // Of the current attempt.
@@ -151,7 +153,6 @@ struct OriginState {
   bool is_intact = false;  // It has a manifest, and is neither a restored copy nor a follower.
   uint64_t next_epoch_id = config.first_epoch_id;
   std::string url;
-  MonotonicTime start_time;
 
   bool is_standby = false;  // Until it has taken over.
   bool is_in_sync = false;  // The standby's last attempt has copied all confirmed revisions.

@@ -41,14 +41,18 @@ void RecordHeartbeat(ReplicaState& state, const HeartbeatReceived& heartbeat, Mo
   state.heartbeat_time = now;
 }
 
-// A process that has never reached the origin cannot tell which upstream that is, but no sibling
-// is.
+// A process that has never reached the origin cannot tell which upstream that is. A sibling counts
+// as a route to it only if every --upstream is a sibling, or a new timestamp has proved some route.
 bool IsCutOffFromOrigin(const ReplicaState& state) {
   const UpstreamsPolled& upstreams = state.upstreams;
-  ReplicaUrls urls = upstreams.urls;
-  std::erase_if(urls, [&](const std::string& url) {
+  const auto is_sibling = [&](const std::string& url) {
     return std::ranges::count(state.core.record.replica_urls, url) > 0;
-  });
+  };
+  ReplicaUrls urls = upstreams.urls;
+  if (!upstreams.has_fresh_timestamp &&
+      !std::ranges::all_of(state.config.upstream_urls, is_sibling)) {
+    std::erase_if(urls, is_sibling);
+  }
   return upstreams.is_origin_unreachable ||
          (!urls.empty() && std::ranges::all_of(urls, [&](const std::string& url) {
            return std::ranges::count(upstreams.unreachable_urls, url) > 0;

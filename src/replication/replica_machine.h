@@ -12,6 +12,7 @@ struct ReplicaConfig {
   std::string instance;      // Random.
   std::string url;           // If not empty, the replica's name.
   std::string default_name;  // Otherwise, unless the record has one.
+  ReplicaUrls upstream_urls;
   bool is_restored_copy = false;
   // A mirror may serve its stored manifest without evidence that it is current.
   bool allows_old_manifest = false;

@@ -88,6 +88,29 @@ TEST_F(ReplicaMachineTest, IgnoresUnsignedAndReplayedHeartbeatsOnceAnOfferNamesA
   EXPECT_TRUE(is_accepted({epoch_.id, key, 6}));
 }
 
+TEST_F(ReplicaMachineTest, ReplicaThatFollowsTheOriginThroughASiblingHasNotLostIt) {
+  const std::string origin = "http://origin";
+  const std::string sibling = "http://sibling";
+  HandleEvent(state_, OfferReceived{1, {.epoch = epoch_, .replica_urls = {sibling}}}, {});
+  MonotonicTime now;
+  const auto has_lost_origin = [&](const ReplicaUrls& unreachable_urls, bool has_fresh_timestamp) {
+    HandleEvent(state_,
+                UpstreamsPolled{.urls = {origin, sibling},
+                                .has_fresh_timestamp = has_fresh_timestamp,
+                                .unreachable_urls = unreachable_urls},
+                {.now = now});
+    now += 1s;
+    HandleEvent(state_, HeartbeatReceived{epoch_.id}, {.now = now});
+    return GetOriginSilence(state_, now) > 0s;
+  };
+  state_.config.upstream_urls = {origin, sibling};
+  EXPECT_TRUE(has_lost_origin({origin}, /*has_fresh_timestamp=*/false));
+  EXPECT_FALSE(has_lost_origin({origin}, /*has_fresh_timestamp=*/true));
+  state_.config.upstream_urls = {sibling};  // Only an offer has named `origin`.
+  EXPECT_FALSE(has_lost_origin({origin}, /*has_fresh_timestamp=*/false));
+  EXPECT_TRUE(has_lost_origin({origin, sibling}, /*has_fresh_timestamp=*/true));
+}
+
 TEST_F(ReplicaMachineTest, ReportsEachFollowedOriginUntilAnotherKeyNamesOne) {
   const auto follow = [&](const std::string& url, const PublicKey& signer) {
     HandleEvent(state_, OfferReceived{1, {.epoch = epoch_, .origin_url = url, .signer = signer}},

@@ -186,6 +186,24 @@ TEST(SimulationTest, ReplicasFollowAStandbyOnAnImageOfTheLostOrigin) {
   EXPECT_EQ(simulation.GetConfirmedCount(), 2);
 }
 
+// A paused replica handles the last heartbeat of the crashed process seconds after the restart.
+TEST(SimulationTest, OriginDoesNotYieldToADelayedHeartbeatOfItsPreviousProcess) {
+  const Scenario scenario{.origin_count = 2, .has_standby = true};
+  Simulation simulation = RunChoices(scenario, {{kCrash}, {kWait}});
+  for (int elapsed_seconds = 0; elapsed_seconds < 8; elapsed_seconds += 2) {
+    simulation.Apply({kPause, 2});
+    simulation.RunFor(2s);
+    if (elapsed_seconds > 0) continue;
+    for (const int node : {3, 4}) simulation.Apply({kCrash, node});
+    simulation.Apply({kRestart, 1});
+  }
+  simulation.RunFor(5s);
+  for (const int node : {3, 4}) simulation.Apply({kRestart, node});
+  simulation.RunFor(1min);
+  EXPECT_TRUE(simulation.IsAvailable(1));
+  EXPECT_EQ(simulation.violation(), "");
+}
+
 // The backup is of the former origin, so its record has no URL.
 TEST(SimulationTest, ReplicasFollowASuccessorAfterItsForcedRecovery) {
   const Scenario scenario{.origin_count = 2, .has_standby = true};

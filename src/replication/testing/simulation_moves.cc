@@ -163,6 +163,7 @@ void Simulation::Start(int index, OriginConfig config) {
   } else {
     node.replica.emplace(ReplicaConfig{.instance = std::to_string(node.process),
                                        .default_name = "host" + node.url,
+                                       .upstream_urls = {nodes_[0].url},
                                        .is_restored_copy = disk.is_restored_copy},
                          disk.record);
     ScheduleFirstPoll(index);
