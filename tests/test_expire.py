@@ -3,6 +3,8 @@
 import json
 import os
 import struct
+import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -323,3 +325,68 @@ def test_fresh_copy_of_the_parent_renews_no_entry(cluster, tmp_path):
         cluster.publish(source, "sw/nightly")
     run_expire(cluster, "--keep-last=2")
     assert list_names(cluster, "sw/nightly") == ["a", "b"]
+
+
+def publish_archive(cluster, name, mtime, members=("bin/tool",)):
+    """The archive has a member for no directory, except for those among `members`."""
+    path = cluster.directory / f"{name}.tar"
+    with tarfile.open(path, "w") as archive:
+        for member in members:
+            header = tarfile.TarInfo(member)
+            header.mtime = 1_000_000_000 if member == "." else mtime
+            header.type, header.mode = tarfile.DIRTYPE if member == "." else tarfile.REGTYPE, 0o755
+            archive.addfile(header)
+    cluster.publish(path, f"sw/nightly/{name}")
+
+
+@pytest.mark.parametrize("members", [["bin/tool"], [".", ".singularity.d/runscript"]],
+                         ids=["no top directory", "image"])
+def test_release_without_an_mtime_of_its_own_has_that_of_its_newest_file(cluster, members):
+    publish_archive(cluster, "new", int(time.time()), members)
+    publish_archive(cluster, "old", 1_500_000_000, members)
+    publish_nightlies(cluster, ["directory"])
+    result = run_expire(cluster, "--sort-by=mtime", "--older-than=30d")
+    assert result["expired_paths"] == ["/sw/nightly/old"]
+
+
+@pytest.mark.parametrize("mtime", [0, 1, 315532800])
+@pytest.mark.parametrize("limit", ["--keep-last=1", "--older-than=30d"])
+def test_release_without_any_mtime_has_no_age(cluster, mtime, limit):
+    publish_nightlies(cluster, "1")
+    publish_archive(cluster, "2", mtime)
+    assert "no mtime" in get_refusal(cluster, "expire", "sw/nightly", "--sort-by=mtime", limit)
+
+
+@pytest.mark.parametrize("options", [[], ["--overlay"]])
+def test_entry_whose_parts_are_all_rebuilt_is_new(cluster, options):
+    def publish_build(day, platform):
+        files = {"bin/tool": os.urandom(9), "include/tool.h": "constant"}
+        source = write_tree(cluster.directory / os.urandom(8).hex(), files)
+        os.utime(source / "include/tool.h", (cluster.origin.get_revision() + 1,) * 2)
+        cluster.publish(source, f"sw/nightly/{day}/{platform}", *options)
+
+    def list_expired_paths():
+        return run_expire(cluster, "--keep-last=1", "--dry-run")["expired_paths"]
+
+    for day in ("Mon", "Tue"):
+        publish_build(day, "arm")
+        publish_build(day, "x86")
+    publish_build("Mon", "arm")
+    assert list_expired_paths() == ["/sw/nightly/Mon"]
+    publish_build("Mon", "x86")
+    assert list_expired_paths() == ["/sw/nightly/Tue"]
+    cluster.run_publisher_command("rollback", "4", "--path=sw/nightly/Mon/x86")
+    assert list_expired_paths() == ["/sw/nightly/Mon"]
+
+
+def test_builds_without_files_displace_no_release(cluster):
+    publish_nightlies(cluster, "123")
+    add_run_time(cluster.origin, 40)
+    for name in "45":
+        cluster.publish({"bin": None}, f"sw/nightly/{name}")
+    assert run_expire(cluster, "--keep-last=2")["expired_paths"] == ["/sw/nightly/1"]
+    assert "--allow empty-directory" in get_refusal(
+        cluster, "expire", "sw/nightly", "--older-than=30d")
+    publish_nightlies(cluster, "67")
+    run_expire(cluster, "--keep-last=2")
+    assert list_names(cluster, "sw/nightly") == ["6", "7"]

@@ -1,8 +1,10 @@
 #include <fnmatch.h>
 
 #include <memory>
+#include <set>
 
 #include "base/clock.h"
+#include "catalog/tree_shape.h"
 #include "cli/commit_output.h"
 #include "cli/lifetime_option.h"
 #include "cli/mount_arguments.h"
@@ -10,6 +12,7 @@
 #include "publish/applied_record.h"
 #include "publish/expiry/entry_ages.h"
 #include "publish/expiry/linked_entries.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
@@ -79,7 +82,24 @@ StatusOr<std::vector<TreePath>> ListSearchedPaths(const ExpireOptions& options,
   return paths;
 }
 
-Status CheckSelection(const ExpireOptions& options, size_t expired_count, size_t candidate_count) {
+// Whether all of `entries` expire, or all of those that have files.
+StatusOr<bool> LosesAllEntries(const TreeReader& reader, std::span<const Entry> entries,
+                               std::span<const TreePath> expired_paths) {
+  if (expired_paths.size() == entries.size()) return true;
+  std::set<std::string_view> expired_names;
+  for (const TreePath& path : expired_paths) expired_names.insert(path.back());
+  bool loses_files = false;
+  for (const Entry& entry : entries) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const bool has_files,
+        HasFiles(reader, &entry, publish_tuning::kMaxLinkedEmptyDirectoryCount));
+    if (has_files && !expired_names.contains(entry.name)) return false;
+    loses_files |= has_files;
+  }
+  return loses_files;
+}
+
+Status CheckSelection(const ExpireOptions& options, size_t expired_count, bool loses_all_entries) {
   const LossGuardOptions& guard = options.review.guard;
   const std::string path = Quote(FormatTreePath(options.directory_path));
   if (expired_count >= kMaxOperationCount) {
@@ -101,8 +121,8 @@ Status CheckSelection(const ExpireOptions& options, size_t expired_count, size_t
         refuse(GuardRule::kTrailingSlash,
                "has a trailing or doubled slash, which may come from an unset variable"));
   }
-  if (expired_count < candidate_count) return OkStatus();
-  return refuse(GuardRule::kEmptyDirectory, "would lose even its newest entry");
+  if (!loses_all_entries) return OkStatus();
+  return refuse(GuardRule::kEmptyDirectory, "would lose even its newest entry with files");
 }
 
 StatusOr<Selection> SelectEntries(const ExpireOptions& options, const DraftStore& store) {
@@ -136,7 +156,10 @@ StatusOr<Selection> SelectEntries(const ExpireOptions& options, const DraftStore
     if (selection.link_paths.contains(name)) continue;
     selection.expired_paths.push_back(JoinTreePaths(options.directory_path, {&name, 1}));
   }
-  ZENITH_RETURN_IF_ERROR(CheckSelection(options, selection.expired_paths.size(), entries.size()));
+  ZENITH_ASSIGN_OR_RETURN(const bool loses_all_entries,
+                          LosesAllEntries(store.reader(), entries, selection.expired_paths));
+  ZENITH_RETURN_IF_ERROR(
+      CheckSelection(options, selection.expired_paths.size(), loses_all_entries));
   return selection;
 }
 

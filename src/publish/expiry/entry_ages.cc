@@ -6,7 +6,10 @@
 #include <compare>
 
 #include "catalog/revision_index.h"
+#include "catalog/tree_diff.h"
+#include "catalog/tree_shape.h"
 #include "publish/expiry/publish_revisions.h"
+#include "publish/tuning.h"
 
 namespace zenith {
 namespace {
@@ -14,7 +17,42 @@ namespace {
 struct DatedEntry {
   const Entry* entry;
   RevisionRange published;  // Only for AgeOrder::kPublished.
+  Timestamp mtime;          // Its seconds are 0 if the source has stated none.
 };
+
+// An archive need not have a member for its top directory, which then has the mtime 0. The top of
+// an image has that or the mtime of its base layer. Both take the newest mtime below them.
+StatusOr<Timestamp> FindSourceMtime(const TreeReader& reader, const Entry& entry) {
+  // Reproducible builds give every file a constant mtime, such as 1 or the start of 1980.
+  constexpr int64_t kMinPlausibleUnixSeconds = 315'705'600;
+  if (!entry.is_directory()) return entry.mtime;
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr configuration, reader.LookUp(entry, ".singularity.d"));
+  if (entry.mtime.seconds != 0 && configuration == nullptr) return entry.mtime;
+  Timestamp newest = entry.mtime;
+  const auto visit = [&](const TreePath& /*path*/, const Entry* /*before*/, const Entry* visited) {
+    newest = std::max(newest, visited->mtime);
+    return visited->is_directory();
+  };
+  ZENITH_RETURN_IF_ERROR(DiffTrees(reader, nullptr, &entry, visit, CatalogLoading::kParallel));
+  return newest.seconds < kMinPlausibleUnixSeconds ? Timestamp() : newest;
+}
+
+// Returns the end of `sorted` that --keep-last keeps. An entry without files, as a failed build
+// leaves it, displaces none that has some.
+StatusOr<std::span<const DatedEntry>> SelectNewestEntries(const TreeReader& reader,
+                                                          std::span<const DatedEntry> sorted,
+                                                          uint64_t kept_count) {
+  size_t first_index = sorted.size() - std::min(kept_count, sorted.size());
+  for (size_t index = sorted.size(); index-- > 0 && kept_count > 0;) {
+    ZENITH_ASSIGN_OR_RETURN(
+        const bool has_files,
+        HasFiles(reader, sorted[index].entry, publish_tuning::kMaxLinkedEmptyDirectoryCount));
+    if (!has_files) continue;
+    --kept_count;
+    first_index = std::min(first_index, index);
+  }
+  return sorted.subspan(first_index);
+}
 
 // Removes the digits at the start of `text`, and returns them without leading zeros.
 std::string_view ConsumeNumber(std::string_view& text) {
@@ -56,7 +94,7 @@ Status CheckOrder(const DatedEntry& older, const DatedEntry& newer, AgeOrder ord
         "{}",
         Quote(older.entry->name), Quote(newer.entry->name), reason, other_orders);
   };
-  const bool has_lower_mtime = older.entry->mtime < newer.entry->mtime;
+  const bool has_lower_mtime = older.mtime < newer.mtime;
   if (order == AgeOrder::kName) {
     return HasLowerName(older, newer)
                ? OkStatus()
@@ -93,9 +131,14 @@ class AgeLimit {
   }
 
   StatusOr<bool> KeepsEntry(const DatedEntry& dated) const {
+    if (policy_.order == AgeOrder::kMtime && dated.mtime.seconds == 0) {
+      return FailedPreconditionError(
+          "cannot tell the age of {}, because its source has stated no mtime; nothing was changed; "
+          "give --sort-by published or --sort-by name",
+          Quote(dated.entry->name));
+    }
     if (!policy_.max_age) return false;
-    if (policy_.order == AgeOrder::kMtime)
-      return dated.entry->mtime.seconds > last_old_unix_seconds_;
+    if (policy_.order == AgeOrder::kMtime) return dated.mtime.seconds > last_old_unix_seconds_;
     if (dated.published.last <= last_old_revision_) return false;
     if (dated.published.first > last_old_revision_) return true;
     return FailedPreconditionError(
@@ -130,14 +173,19 @@ StatusOr<std::vector<std::string>> SelectOldEntries(const TreeReader& reader, co
   }
   std::vector<DatedEntry> sorted;
   sorted.reserve(entries.size());
-  for (const Entry& entry : entries) sorted.push_back({&entry, ranges[sorted.size()]});
+  for (const Entry& entry : entries) {
+    sorted.push_back({&entry, ranges[sorted.size()], entry.mtime});
+    if (policy.order != AgeOrder::kMtime) continue;
+    ZENITH_ASSIGN_OR_RETURN(sorted.back().mtime, FindSourceMtime(reader, entry));
+  }
   std::ranges::stable_sort(sorted, HasLowerName);
   if (policy.order != AgeOrder::kName) {
     std::ranges::stable_sort(sorted, {}, [](const DatedEntry& dated) {
-      return std::pair(dated.published.last, dated.entry->mtime);
+      return std::pair(dated.published.last, dated.mtime);
     });
   }
-  const auto kept = std::span(sorted).last(std::min(policy.kept_count.value_or(0), sorted.size()));
+  ZENITH_ASSIGN_OR_RETURN(const auto kept,
+                          SelectNewestEntries(reader, sorted, policy.kept_count.value_or(0)));
   uint64_t min_kept_revision = UINT64_MAX;
   for (const DatedEntry& dated : kept) {
     min_kept_revision = std::min(min_kept_revision, dated.published.first);

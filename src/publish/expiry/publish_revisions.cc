@@ -1,6 +1,7 @@
 #include "publish/expiry/publish_revisions.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "catalog/directory_history.h"
@@ -9,10 +10,92 @@
 namespace zenith {
 namespace {
 
+bool HaveSameContent(const Entry* left, const Entry* right, bool compares_mtimes) {
+  return left != nullptr && right != nullptr && left->type == right->type &&
+         left->content_hash == right->content_hash &&
+         left->symlink_target == right->symlink_target &&
+         (!compares_mtimes || left->mtime == right->mtime);
+}
+
+bool IsRollback(const RecordedOperation& operation) {
+  return operation.type == Operation::Type::kCopy && operation.source_path == operation.path &&
+         operation.number;
+}
+
+// Detects that changes inside an entry, such as an overlay or one publish for each platform, have
+// together written all of its files. It receives the revisions newest first.
+class RebuildDetector {
+ public:
+  // `entry`, which must outlive this, is at `path` in the head.
+  RebuildDetector(TreePath path, const Entry& entry) : path_(std::move(path)), entry_(&entry) {}
+
+  // Returns whether `revision`, which changed `before` into `after`, has written the oldest file.
+  StatusOr<bool> AddRevision(const TreeReader& reader, uint64_t revision, const OperationLog& log,
+                             const Entry& before, const Entry& after) {
+    const size_t old_path_count = written_paths_.size();
+    bool is_edited = false;
+    // A fresh copy of the parent gives every file a new mtime, so only such an overlay shows one.
+    bool has_own_overlay = false;
+    for (const RecordedOperation& operation : log.operations) {
+      if (!HasPathPrefix(operation.path, path_)) {
+        is_edited |= operation.EditsBelowPath() && HasPathPrefix(path_, operation.path);
+      } else if (IsRollback(operation)) {
+        restored_revisions_.emplace(operation.path, operation.number.value_or(0));
+      } else if (operation.ReplacesPath()) {
+        AddWrittenPath(operation.path, revision);
+      } else if (operation.EditsBelowPath()) {
+        is_edited = true;
+        has_own_overlay |= operation.type == Operation::Type::kOverlay;
+      }
+    }
+    const auto add_change = [&](const TreePath& suffix, const Entry* left, const Entry* right) {
+      if (IsDirectory(left) && IsDirectory(right)) return true;
+      if (right != nullptr && !HaveSameContent(left, right, has_own_overlay))
+        AddWrittenPath(JoinTreePaths(path_, suffix), revision);
+      return false;
+    };
+    if (is_edited) ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, add_change));
+    if (written_paths_.size() == old_path_count) return false;
+    return AreAllFilesWritten(reader);
+  }
+
+ private:
+  void AddWrittenPath(TreePath path, uint64_t revision) {
+    const bool is_undone = std::ranges::any_of(restored_revisions_, [&](const auto& restored) {
+      return revision > restored.second && HasPathPrefix(path, restored.first);
+    });
+    if (!is_undone) written_paths_.insert(std::move(path));
+  }
+
+  StatusOr<bool> AreAllFilesWritten(const TreeReader& reader) const {
+    bool has_written_part = false;
+    const auto visit = [&](const TreePath& suffix, const Entry* /*before*/,
+                           const Entry* visited) -> StatusOr<bool> {
+      if (written_paths_.contains(JoinTreePaths(path_, suffix))) {
+        has_written_part |= GetSubtreeCounts(*visited).byte_count > 0;
+        return false;
+      }
+      // A symlink such as `lib64 -> lib` may outlast every build.
+      if (visited->is_file()) return CancelledError("a file is older");
+      return visited->is_directory();
+    };
+    const Status status = DiffTrees(reader, nullptr, entry_, visit);
+    if (absl::IsCancelled(status)) return false;
+    ZENITH_RETURN_IF_ERROR(status);
+    return has_written_part;
+  }
+
+  TreePath path_;
+  const Entry* entry_;
+  std::set<TreePath> written_paths_;
+  std::multimap<TreePath, uint64_t> restored_revisions_;  // By the path of each rollback.
+};
+
 // An entry whose revision the search has not found yet.
 struct UndatedEntry {
   TreePath path;
   RevisionRange* range;
+  RebuildDetector rebuild_detector;
   uint64_t restored_revision = UINT64_MAX;  // A rollback has undone the entry's changes after it.
 };
 
@@ -40,11 +123,7 @@ StatusOr<Renewal> CompareFiles(const TreeReader& reader, const Entry& before, co
       return !has_new_file || !has_old_file;
     }
     if (right != nullptr) unvisited_count -= GetSubtreeCounts(*right).entry_count;
-    const bool is_old = left != nullptr && right != nullptr && left->type == right->type &&
-                        left->content_hash == right->content_hash &&
-                        left->symlink_target == right->symlink_target &&
-                        (!compares_mtimes || left->mtime == right->mtime);
-    (is_old ? has_old_file : has_new_file) = true;
+    (HaveSameContent(left, right, compares_mtimes) ? has_old_file : has_new_file) = true;
     return false;
   };
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, visit));
@@ -99,10 +178,7 @@ StatusOr<Renewal> DetectRenewal(const TreeReader& reader, const OperationLog& lo
 // Returns the revision from which a rollback in `log` has restored `path`, if there is one.
 std::optional<uint64_t> FindRestoredRevision(const OperationLog& log, const TreePath& path) {
   for (const RecordedOperation& operation : log.operations) {
-    if (operation.type == Operation::Type::kCopy && operation.source_path == operation.path &&
-        operation.number && HasPathPrefix(path, operation.path)) {
-      return operation.number;
-    }
+    if (IsRollback(operation) && HasPathPrefix(path, operation.path)) return operation.number;
   }
   return std::nullopt;
 }
@@ -156,7 +232,8 @@ StatusOr<std::vector<RevisionRange>> FindPublishRevisions(const TreeReader& read
   std::vector<UndatedEntry> undated;
   undated.reserve(entries.size());
   for (const Entry& entry : entries) {
-    undated.push_back({JoinTreePaths(directory_path, {&entry.name, 1}), &ranges[undated.size()]});
+    const TreePath path = JoinTreePaths(directory_path, {&entry.name, 1});
+    undated.push_back({path, &ranges[undated.size()], RebuildDetector(path, entry)});
   }
   ZENITH_ASSIGN_OR_RETURN(const uint64_t first_untagged_revision,
                           FindFirstUntaggedRevision(index, records));
@@ -189,6 +266,12 @@ StatusOr<std::vector<RevisionRange>> FindPublishRevisions(const TreeReader& read
         ZENITH_ASSIGN_OR_RETURN(const EntryPtr new_child, reader.LookUpPath(after, name));
         ZENITH_ASSIGN_OR_RETURN(renewal, DetectRenewal(reader, log, entry.path, old_child.get(),
                                                        new_child.get(), keeps_mtimes));
+        if (renewal == Renewal::kNo && new_child->is_directory()) {
+          ZENITH_ASSIGN_OR_RETURN(const bool is_rebuilt,
+                                  entry.rebuild_detector.AddRevision(reader, record.revision, log,
+                                                                     *old_child, *new_child));
+          if (is_rebuilt) renewal = Renewal::kCertain;
+        }
       }
       if (renewal != Renewal::kNo || !log.is_complete)
         entry.range->last = std::max(entry.range->last, record.revision);
