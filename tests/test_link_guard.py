@@ -41,6 +41,7 @@ def assert_link_is_protected(cluster, link_path, *arguments):
     ("sw/default", "app/v1"),
     ("views/default/app", "../../sw/app/v1"),
     ("default", "/mnt/sw/app/v1"),
+    ("views/production", "/mnt/sw/app/v1"),
 ])
 def test_removing_the_target_of_a_link_needs_force(cluster, link_path, target):
     set_links(cluster, f"{link_path}={target}")
@@ -229,3 +230,28 @@ def test_removal_from_a_large_tree_warns_of_a_released_origin(cluster, old_binar
     cluster.origin.binary = old_binary
     cluster.origin.restart()
     assert "upgrade the origin" in cluster.run_publisher_command("rm", "sw/app/v1").stderr
+
+
+def test_shorter_reading_of_an_absolute_target_does_not_replace_the_lost_one(cluster):
+    cluster.publish({**RELEASE, "share/sw/data": "data"}, "sw/app/v4")
+    set_links(cluster, "sw/data=/mnt/sw/app/v4/share/sw")
+    assert_link_is_protected(cluster, "sw/data", "rm", "sw/app/v4")
+
+
+def test_link_to_a_system_directory_protects_no_path_of_that_name(cluster):
+    cluster.publish({"sh": "shell"}, "bin")
+    set_links(cluster, "sw/app/v1/bin/sh=/bin/sh")
+    cluster.run_publisher_command("rm", "bin/sh")
+
+
+@pytest.mark.parametrize("name", ["latest", "stable"])
+@pytest.mark.parametrize("change", [["--symlink=sw/app/latest=v1"],
+                                    ["--symlink=sw/app/v4=v1", "--allow=change-type"]])
+def test_distant_link_is_protected_from_a_new_symlink_on_its_path(cluster, name, change):
+    cluster.publish({**RELEASE, "lib/old": "old"}, "sw/app/v4")
+    cluster.publish(RELEASE, "tool/v1")
+    set_links(cluster, "sw/app/latest=v4", "sw/app/stable=latest",
+              f"tool/v1/lib/old=../../../sw/app/{name}/lib/old")
+    assert_link_is_protected(cluster, "tool/v1/lib/old", "publish", *change)
+    cluster.publish({"lib/old": "old"}, "sw/app/v1", "--overlay")
+    cluster.run_publisher_command("publish", *change)

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "base/thread_pool.h"
 #include "format/variant_target.h"
+#include "replication/repository_head.h"
 
 namespace zenith {
 namespace {
@@ -23,6 +24,11 @@ using KeySet = absl::flat_hash_set<uint32_t>;
 
 // Half of the cores remain for commits and replicas.
 int GetThreadCount() { return std::clamp(GetCoreCount() / 2, 1, 16); }
+
+// A lost catalog has no link that a job could follow. Any other failure cuts the search short.
+Status IgnoreLostCatalog(const Status& status) {
+  return IsAbsentOrCorrupt(status) ? OkStatus() : AddContext(status, "cannot search for symlinks");
+}
 
 uint32_t ComputePairKey(std::string_view parent_name, std::string_view name) {
   return ComputeLinkKey(fmt::format("{}/{}", parent_name, name));
@@ -229,10 +235,10 @@ LinkIndex::Node* LinkIndex::FindOrAddNode(const ObjectRef& catalog, bool is_root
 Status LinkIndex::LoadNodes(std::span<Node* const> nodes) {
   for (const Node* node : nodes) byte_count_ -= EstimateBytes(*node);
   std::vector<std::vector<std::pair<std::string, ObjectRef>>> shards(nodes.size());
-  ZENITH_RETURN_IF_ERROR(RunInParallel(nodes.size(), GetThreadCount(), [&](size_t index) {
+  const Status status = RunInParallel(nodes.size(), GetThreadCount(), [&](size_t index) {
     Node& node = *nodes[index];
     StatusOr<Content> content = ReadCatalog(node);
-    if (!content.ok()) return OkStatus();
+    if (!content.ok()) return IgnoreLostCatalog(content.status());
     KeySet keys;
     for (const Content::Link& link : content->links) AddTargetKeys(link.target, keys);
     node.keys.assign(keys.begin(), keys.end());
@@ -240,13 +246,13 @@ Status LinkIndex::LoadNodes(std::span<Node* const> nodes) {
     node.is_loaded = true;
     shards[index] = std::move(content->shards);
     return OkStatus();
-  }));
+  });
   for (size_t index = 0; index < nodes.size(); ++index) {
     for (auto& [directory, catalog] : shards[index])
       nodes[index]->children.emplace_back(std::move(directory), FindOrAddNode(catalog, false));
     byte_count_ += EstimateBytes(*nodes[index]);
   }
-  if (byte_count_ <= max_bytes_) return OkStatus();
+  if (byte_count_ <= max_bytes_) return status;
   nodes_ = {};
   byte_count_ = 0;
   return FailedPreconditionError("the origin's index of symlinks would exceed {}",
@@ -301,8 +307,9 @@ StatusOr<std::optional<std::vector<TreePath>>> LinkIndex::FindIncomingLinks(
   std::atomic<uint64_t> checked_link_count = 0;
   ZENITH_RETURN_IF_ERROR(RunInParallel(candidates.size(), GetThreadCount(), [&](size_t index) {
     const Search::Candidate& candidate = candidates[index];
-    const Content content = ReadCatalog(*candidate.node).value_or(Content());
-    for (const Content::Link& link : content.links) {
+    const StatusOr<Content> content = ReadCatalog(*candidate.node);
+    if (!content.ok()) return IgnoreLostCatalog(content.status());
+    for (const Content::Link& link : content->links) {
       if (!HasName(link.target, name_keys)) continue;
       if ((checked_link_count += candidate.directories.size()) > kMaxCheckedLinkCount)
         return Search::MakeSearchLimitError();

@@ -40,7 +40,7 @@ class LinkIndexTest : public testing::Test {
 
   StatusOr<std::string> LoadObject(const ObjectRef& object) {
     ++load_count_;
-    if (is_disk_failing_ && load_count_ > 1) return UnavailableError("the disk fails");
+    if (is_disk_failing_ && load_count_ > 1) return disk_error_;
     return objects_.at(object);
   }
 
@@ -57,6 +57,7 @@ class LinkIndexTest : public testing::Test {
   std::map<ObjectRef, std::string> objects_;
   std::atomic<int> load_count_ = 0;
   bool is_disk_failing_ = false;
+  Status disk_error_ = DataLossError("the catalog is corrupt");
   const ObjectLoader loader_ = std::bind_front(&LinkIndexTest::LoadObject, this);
   LinkIndex index_{loader_};
 };
@@ -105,6 +106,20 @@ TEST_F(LinkIndexTest, ReadsAnUnreadableCatalogAgainInTheNextQuery) {
   EXPECT_THAT(FindLinks(root, "/old"), ElementsAre());
   is_disk_failing_ = false;
   EXPECT_THAT(FindLinks(root, "/old"), ElementsAre("/views/10/tool"));
+}
+
+TEST_F(LinkIndexTest, FailsIfTheDiskCannotReadACatalog) {
+  const ObjectRef root = BuildTree("../../old");
+  is_disk_failing_ = true;
+  disk_error_ = UnavailableError("the disk fails");
+  EXPECT_TRUE(absl::IsUnavailable(
+      index_.FindIncomingLinks(root, {{TreePath{"old"}}}, MonotonicTime::max()).status()));
+  is_disk_failing_ = false;
+  EXPECT_THAT(FindLinks(root, "/old"), ElementsAre("/views/10/tool"));
+}
+
+TEST_F(LinkIndexTest, FindsAnAbsoluteLinkFromAnotherTopDirectory) {
+  EXPECT_THAT(FindLinks(BuildTree("/mnt/sw/old/v1"), "/old/v1"), ElementsAre("/views/10/tool"));
 }
 
 TEST_F(LinkIndexTest, FailsBeyondItsMemoryLimit) {

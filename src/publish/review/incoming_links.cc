@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "format/variant_target.h"
 #include "format/wire_fields.h"
+#include "publish/review/link_resolver.h"
 
 namespace zenith {
 namespace {
@@ -44,8 +45,7 @@ std::vector<TreePath> ListLexicalTargets(const TreePath& directory, std::string_
     return paths;
   }
   for (size_t index = 0; index < names.size(); ++index) {
-    if (directory.empty() ? !IsValidName(names[index]) : names[index] != directory.front())
-      continue;
+    if (!MayStartRepositoryPath(names, index, directory.empty() ? "" : directory.front())) continue;
     if (auto path = AppendNames({}, std::span(names).subspan(index)))
       paths.push_back(*std::move(path));
   }

@@ -105,11 +105,13 @@ class BrokenLinkFinder {
       if (suffix.empty() && after != nullptr && after->is_symlink()) {
         ZENITH_RETURN_IF_ERROR(CheckLink(path, *after, Scope::kWritten));
       }
-      if (suffix.empty() && after == nullptr && search_ == LinkSearch::kWholeChange) {
+      ZENITH_ASSIGN_OR_RETURN(const bool loses_names, MayLoseNames(path, before, after));
+      has_redirected_path_ |= loses_names && after != nullptr;
+      if (suffix.empty() && loses_names) {
         removal_scopes_[path.back()].insert(path);
         removed_depth_ = std::max(removed_depth_, path.size());
       }
-      if (!suffix.empty() && after == nullptr && search_ == LinkSearch::kWholeChange) {
+      if (!suffix.empty() && loses_names) {
         // A transaction's directory may hold many releases, and links between them.
         const bool may_be_release = operation.type == Operation::Type::kMerge && !before->is_file();
         removal_scopes_[path.back()].insert(may_be_release ? path : written_path);
@@ -205,7 +207,24 @@ class BrokenLinkFinder {
   struct Findings {
     std::map<size_t, Level> levels;
     std::vector<std::pair<TreePath, Entry>> links;
+    Status status;
   };
+
+  // Whether a distant link that names `path` may lose its file, because the entry is removed, gets
+  // another type, or is a symlink that moves. The comparison of two directories is the caller's.
+  StatusOr<bool> MayLoseNames(const TreePath& path, const Entry* before, const Entry* after) const {
+    if (search_ != LinkSearch::kWholeChange || before == nullptr) return false;
+    if (after == nullptr) return true;
+    if (before->type == after->type && before->symlink_target == after->symlink_target)
+      return false;
+    if (before->is_directory()) return true;
+    ZENITH_ASSIGN_OR_RETURN(
+        const LinkTarget old_target,
+        LinkResolver(change_.reader, change_.before).ResolvePath(path, VariantDefaults::kExpanded));
+    if (old_target != LinkTarget::kFile) return old_target == LinkTarget::kDirectory;
+    ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(change_.reader, change_.after, path));
+    return !is_intact;
+  }
 
   // Adds the paths that `scopes` have through the links above them, such as `latest`.
   void AddAliases(std::set<TreePath>& scopes) const {
@@ -238,7 +257,8 @@ class BrokenLinkFinder {
       SearchListing(level[index], findings[index]);
       return OkStatus();
     }).IgnoreError();
-    for (auto& [levels, links] : findings) {
+    for (auto& [levels, links, status] : findings) {
+      ZENITH_RETURN_IF_ERROR(AddContext(status, "cannot search for symlinks"));
       for (const auto& [path, link] : links) {
         ZENITH_RETURN_IF_ERROR(CheckLink(path, link, Scope::kAbove));
       }
@@ -265,10 +285,10 @@ class BrokenLinkFinder {
       }
       return true;
     };
-    // A lost catalog of another directory must not prevent the removal.
-    change_.reader
-        .ListDirectory({.type = EntryType::kDirectory, .listing = directory.listing}, 0, visit)
-        .IgnoreError();
+    const Status status = change_.reader.ListDirectory(
+        {.type = EntryType::kDirectory, .listing = directory.listing}, 0, visit);
+    // A lost catalog has no link that a job could follow, and must not prevent the removal.
+    if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) findings.status.Update(status);
   }
 
   // The cost of a copy or rollback must not grow with the release. If its difference is large, the
@@ -279,7 +299,9 @@ class BrokenLinkFinder {
                            const Entry* entry) -> StatusOr<bool> {
       if (is_copy && ++compared_copy_entry_count_ > kMaxComparedCopyEntryCount)
         return CancelledError("the difference is too large");
-      if (entry == nullptr) removal_scopes_[suffix.back()].insert(release_path);
+      ZENITH_ASSIGN_OR_RETURN(const bool loses_names,
+                              MayLoseNames(JoinTreePaths(release_path, suffix), old_entry, entry));
+      if (loses_names) removal_scopes_[suffix.back()].insert(release_path);
       return IsDirectory(old_entry) && entry != nullptr;
     };
     const Status status = DiffTrees(change_.reader, &before, &after, visit);
@@ -345,7 +367,7 @@ class BrokenLinkFinder {
     if (child.is_symlink()) {
       if (search_ == LinkSearch::kWholeChange) ancestor_links_.emplace(path, child.symlink_target);
       // A distant link may enter the release through this one, as through `latest`.
-      if (!uncompared_releases_.empty() && HasRemovedName(path, child))
+      if ((has_redirected_path_ || !uncompared_releases_.empty()) && HasRemovedName(path, child))
         removal_scopes_[child.name].insert(path);
       return CheckLink(path, child, scope);
     }
@@ -373,13 +395,13 @@ class BrokenLinkFinder {
 
   Status CheckTarget(const TreePath& path, const Entry& link, Scope scope,
                      VariantDefaults defaults) {
-    ZENITH_ASSIGN_OR_RETURN(
-        const LinkTarget after,
-        LinkResolver(change_.reader, change_.after).ResolvePath(path, defaults));
-    if (description_ || after >= LinkTarget::kFile) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(
-        const LinkTarget before,
-        LinkResolver(change_.reader, change_.before).ResolvePath(path, defaults));
+    LinkResolver resolver(change_.reader, change_.after);
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget after, resolver.ResolvePath(path, defaults));
+    if (description_ || (after >= LinkTarget::kFile && !resolver.HasAbsoluteMatch()))
+      return OkStatus();
+    LinkResolver old_resolver(change_.reader, change_.before);
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget before, old_resolver.ResolvePath(path, defaults));
+    if (after >= LinkTarget::kFile && !resolver.HasShorterMatch(old_resolver)) return OkStatus();
     const bool was_intact =
         before >= (scope == Scope::kBelow ? LinkTarget::kDirectory : LinkTarget::kFile);
     if (was_intact || (scope == Scope::kWritten && after == LinkTarget::kNothing)) {
@@ -401,6 +423,7 @@ class BrokenLinkFinder {
   size_t removed_depth_ = 0;
   std::map<TreePath, std::string> ancestor_links_;  // The targets of those of SearchAncestors.
   bool has_skipped_directory_ = false;
+  bool has_redirected_path_ = false;  // A name of `removal_scopes_` remains, with other content.
   std::optional<std::string> description_;
 };
 
@@ -459,12 +482,17 @@ StatusOr<std::optional<std::string>> FindLinkWithLostTarget(
   std::optional<EntryPtr> intended_root;
   const auto check_link = [&](const TreePath& path) -> Status {
     if (description) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(const bool is_intact, LeadsToFile(change.reader, change.after, path));
-    if (is_intact) return OkStatus();
+    LinkResolver resolver(change.reader, change.after);
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, resolver.ResolvePath(path));
+    if (target >= LinkTarget::kFile && !resolver.HasAbsoluteMatch()) return OkStatus();
     if (!intended_root) intended_root = load_intended_root();
     if (*intended_root == nullptr) return OkStatus();
-    ZENITH_ASSIGN_OR_RETURN(const bool is_lost, LeadsToFile(change.reader, *intended_root, path));
-    if (!is_lost) return OkStatus();
+    LinkResolver intended_resolver(change.reader, *intended_root);
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget intended_target, intended_resolver.ResolvePath(path));
+    if (intended_target < LinkTarget::kFile ||
+        (target >= LinkTarget::kFile && !resolver.HasShorterMatch(intended_resolver))) {
+      return OkStatus();
+    }
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr link, change.reader.LookUpPath(change.after, path));
     description = DescribeBrokenLink(path, *link);
     return OkStatus();

@@ -1,5 +1,7 @@
 #include "publish/review/link_resolver.h"
 
+#include <algorithm>
+
 #include "catalog/tree_shape.h"
 #include "publish/tuning.h"
 
@@ -35,7 +37,7 @@ StatusOr<LinkTarget> LinkResolver::WalkNames(std::vector<std::string> names) {
     const std::vector<std::string_view> components = SplitText(target, '/');
     names.insert(names.end(), components.rbegin(), components.rend());
     if (target.starts_with('/')) {
-      return WalkAbsoluteTarget(std::move(names), components.size(),
+      return WalkAbsoluteTarget(std::move(names), target,
                                 ancestors.size() > 1 && !visit_ ? ancestors[1]->name : "");
     }
   }
@@ -46,14 +48,31 @@ StatusOr<LinkTarget> LinkResolver::WalkNames(std::vector<std::string> names) {
 }
 
 StatusOr<LinkTarget> LinkResolver::WalkAbsoluteTarget(std::vector<std::string> names,
-                                                      size_t component_count,
+                                                      const std::string& target,
                                                       const std::string& top_name) {
-  for (; component_count > 0; --component_count, names.pop_back()) {
-    if (top_name.empty() ? !IsValidName(names.back()) : names.back() != top_name) continue;
-    ZENITH_ASSIGN_OR_RETURN(const LinkTarget target, WalkNames(names));
-    if (target != LinkTarget::kNothing && !visit_) return target;
+  const std::vector<std::string_view> components = SplitText(target, '/');
+  for (size_t index = 0; index < components.size(); ++index, names.pop_back()) {
+    if (!MayStartRepositoryPath(components, index, top_name)) continue;
+    // A path that starts with a variable would match every tree.
+    if (!visit_ && !top_name.empty() && HasVariable(components[index])) break;
+    ZENITH_ASSIGN_OR_RETURN(const LinkTarget result, WalkNames(names));
+    if (result == LinkTarget::kNothing || visit_) continue;
+    if (result >= LinkTarget::kFile) matched_name_counts_[target] = components.size() - index;
+    return result;
   }
   return LinkTarget::kOutsideRepository;
+}
+
+bool LinkResolver::HasShorterMatch(const LinkResolver& other) const {
+  return std::ranges::any_of(matched_name_counts_, [&](const auto& match) {
+    const auto found = other.matched_name_counts_.find(match.first);
+    return found != other.matched_name_counts_.end() && match.second < found->second;
+  });
+}
+
+bool MayStartRepositoryPath(std::span<const std::string_view> names, size_t index,
+                            std::string_view top_name) {
+  return IsValidName(names[index]) && (index > 1 || top_name.empty() || names[index] == top_name);
 }
 
 void LinkResolver::VisitName(const std::vector<EntryPtr>& ancestors,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -20,7 +22,7 @@ class LinkResolver {
   // Receives each path that is looked up, or whose last name has a variable.
   using PathVisitor = std::function<void(const TreePath& path)>;
 
-  // With `visit`, it tries every reading of an absolute target, and not only the likely ones.
+  // With `visit`, it tries every reading of an absolute target, and not only up to the first match.
   LinkResolver(const TreeReader& reader, EntryPtr root, PathVisitor visit = nullptr)
       : reader_(reader), root_(std::move(root)), visit_(std::move(visit)) {}
 
@@ -31,12 +33,18 @@ class LinkResolver {
     return WalkNames({path.rbegin(), path.rend()});
   }
 
+  // Whether ResolvePath has followed an absolute target to a file or directory.
+  bool HasAbsoluteMatch() const { return !matched_name_counts_.empty(); }
+  // Whether it has matched a shorter suffix of an absolute target than `other` has in another tree.
+  // The longer one is what the link names, as x/v6/share/x in /sw/x/v6/share/x, and not x.
+  bool HasShorterMatch(const LinkResolver& other) const;
+
  private:
   // Looks up `names`, the last one first, from the root.
   StatusOr<LinkTarget> WalkNames(std::vector<std::string> names);
-  // The last `component_count` of `names` are an absolute target. The mount point is unknown, so
-  // this tries each suffix that starts with `top_name`, the link's top-level directory, if any.
-  StatusOr<LinkTarget> WalkAbsoluteTarget(std::vector<std::string> names, size_t component_count,
+  // `names` end with the components of the absolute `target`. The mount point is unknown, so this
+  // tries each suffix that MayStartRepositoryPath accepts, the longest first.
+  StatusOr<LinkTarget> WalkAbsoluteTarget(std::vector<std::string> names, const std::string& target,
                                           const std::string& top_name);
   void VisitName(const std::vector<EntryPtr>& ancestors, const std::string& name) const;
 
@@ -45,6 +53,13 @@ class LinkResolver {
   const PathVisitor visit_;
   VariantDefaults defaults_ = VariantDefaults::kIgnored;
   int symlink_count_ = 0;
+  std::map<std::string, size_t> matched_name_counts_;  // By absolute target.
 };
+
+// Whether the path within the repository may start at `names[index]`, where `names` are the
+// components of an absolute target. `top_name` is the link's top-level directory, or "". A target
+// such as /bin/sh has no mount point before it, so it names no other top-level directory.
+bool MayStartRepositoryPath(std::span<const std::string_view> names, size_t index,
+                            std::string_view top_name);
 
 }  // namespace zenith
