@@ -17,6 +17,7 @@ namespace {
 constexpr uint64_t kDecodedSizeFactor = 5;  // See CatalogCache.
 constexpr char kInventoryDirectory[] = "inventory";
 constexpr char kContentDirectory[] = "content";
+constexpr char kUnlistedDirectory[] = "unlisted";
 constexpr size_t kPrefixesPerLink = kMaxSymlinkTargetBytes / (2 * sizeof(HashPrefix));
 
 std::string GetNamePrefix(const BlockRef& block) {
@@ -87,9 +88,66 @@ StatusOr<Entry> MakePackEntry(const ObjectWriter& writer, std::span<const Reloca
   return MakeLinkDirectory(writer, targets);
 }
 
-// No object has the size 0, so the key is that of no other value in a CatalogCache.
-ObjectRef ComputeRedactionKey(const Manifest& manifest, const ObjectRef& catalog) {
-  return {.hash = ComputeHash(manifest.purge_list.hash.ToHex() + catalog.hash.ToHex()), .size = 0};
+// The value holds while a manifest has `scope`. No object has the size 0, so the key is that of no
+// other value in a CatalogCache.
+ObjectRef ComputeRedactionKey(const ObjectRef& scope, const ObjectRef& catalog) {
+  return {.hash = ComputeHash(scope.hash.ToHex() + catalog.hash.ToHex()), .size = 0};
+}
+
+StatusOr<ListingPtr> LoadReplacement(const TreeReader& reader, const Manifest& manifest,
+                                     const ObjectRef& catalog, const ObjectRef& scope) {
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef redacted, index.GetReplacedObject(catalog.hash));
+  ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader.LoadCatalog(redacted));
+  reader.cache()->Insert(ComputeRedactionKey(scope, catalog), listing,
+                         redacted.size * kDecodedSizeFactor);
+  return listing;
+}
+
+// Returns the directory that `object` had when it was removed from the list, or null.
+StatusOr<EntryPtr> FindUnlistedDirectory(const TreeReader& reader, const Manifest& manifest,
+                                         const Hash& object) {
+  ZENITH_ASSIGN_OR_RETURN(EntryPtr directory, FindDirectory(reader, manifest, kUnlistedDirectory));
+  return reader.LookUpPath(std::move(directory), TreePath{object.ToHex()});
+}
+
+// `pack` is the directory of the pack of `extent`, or null. Returns whether it has that range.
+StatusOr<bool> ApplyRelocation(const TreeReader& reader, const EntryPtr& pack, Extent& extent) {
+  if (!IsDirectory(pack.get()) || !extent.block) return false;
+  const BlockRef old_block = *extent.block;
+  const std::string prefix = GetNamePrefix(old_block);
+  ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*pack, 0, [&](const Entry& entry) {
+    if (!entry.name.starts_with(prefix)) return entry.name < prefix;
+    const std::string bytes = DecodeHex(entry.symlink_target).value_or("");
+    ByteReader target(bytes);
+    const Extent range = ReadExtentInBlock(target, ReadBlockRef(target));
+    const bool is_match = target.IsFullyConsumed() && range.block_offset <= extent.block_offset &&
+                          extent.block_offset + extent.length <= range.block_offset + range.length;
+    if (is_match) extent.block = range.block;
+    return !is_match;
+  }));
+  return extent.block != old_block;
+}
+
+// Adds the relocations of those `names` that `root` lists to kUnlistedDirectory.
+StatusOr<Entry> KeepRelocations(const TreeReader& reader, TreeEditor& editor, const Entry& root,
+                                std::span<const std::string> names) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr unlisted, reader.LookUp(root, kUnlistedDirectory));
+  EditBatch batch;
+  for (const std::string& name : names) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr pack, reader.LookUp(root, name));
+    if (pack == nullptr) continue;
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr earlier, reader.LookUpPath(unlisted, {&name, 1}));
+    if (earlier == nullptr) {
+      batch.AddEdit({kUnlistedDirectory, name}, *pack);
+      continue;
+    }
+    ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*pack, 0, [&](const Entry& link) {
+      batch.AddEdit({kUnlistedDirectory, name, link.name}, link);
+      return true;
+    }));
+  }
+  return editor.ApplyBatch(root, batch);
 }
 
 }  // namespace
@@ -119,39 +177,47 @@ StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manife
     ZENITH_ASSIGN_OR_RETURN(const EntryPtr pack,
                             FindDirectory(reader, manifest, old_block.pack.hash.ToHex()));
     if (pack == nullptr || !visited_blocks.insert(old_block).second) break;
-    const std::string prefix = GetNamePrefix(old_block);
-    ZENITH_RETURN_IF_ERROR(reader.ListDirectory(*pack, 0, [&](const Entry& entry) {
-      if (!entry.name.starts_with(prefix)) return entry.name < prefix;
-      const std::string bytes = DecodeHex(entry.symlink_target).value_or("");
-      ByteReader target(bytes);
-      const Extent range = ReadExtentInBlock(target, ReadBlockRef(target));
-      const bool is_match =
-          target.IsFullyConsumed() && range.block_offset <= extent.block_offset &&
-          extent.block_offset + extent.length <= range.block_offset + range.length;
-      if (is_match) extent.block = range.block;
-      return !is_match;
-    }));
-    if (extent.block == old_block) break;
+    ZENITH_ASSIGN_OR_RETURN(const bool is_relocated, ApplyRelocation(reader, pack, extent));
+    if (is_relocated) continue;
+    // A second purge of a pack relocates only the files that have used it since the first.
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr unlisted,
+                            FindUnlistedDirectory(reader, manifest, old_block.pack.hash));
+    ZENITH_ASSIGN_OR_RETURN(const bool was_relocated, ApplyRelocation(reader, unlisted, extent));
+    if (!was_relocated) break;
   }
   return extent;
+}
+
+StatusOr<Extent> RelocateUnlistedExtent(const TreeReader& reader, const Manifest& manifest,
+                                        const Extent& extent) {
+  ZENITH_ASSIGN_OR_RETURN(
+      const EntryPtr pack,
+      FindUnlistedDirectory(reader, manifest, extent.block.value_or(BlockRef()).pack.hash));
+  Extent relocated = extent;
+  ZENITH_RETURN_IF_ERROR(ApplyRelocation(reader, pack, relocated).status());
+  return relocated;
 }
 
 StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
                                          const ObjectRef& catalog) {
   ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, catalog.hash));
   if (!is_purged) return nullptr;
-  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const ObjectRef redacted, index.GetReplacedObject(catalog.hash));
-  ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader.LoadCatalog(redacted));
-  reader.cache()->Insert(ComputeRedactionKey(manifest, catalog), listing,
-                         redacted.size * kDecodedSizeFactor);
-  return listing;
+  return LoadReplacement(reader, manifest, catalog, manifest.purge_list);
+}
+
+StatusOr<ListingPtr> LoadUnlistedCatalog(const TreeReader& reader, const Manifest& manifest,
+                                         const ObjectRef& catalog) {
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
+                          FindUnlistedDirectory(reader, manifest, catalog.hash));
+  if (directory == nullptr) return nullptr;
+  return LoadReplacement(reader, manifest, catalog, manifest.revision_index);
 }
 
 ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
                                const ObjectRef& catalog) {
   if (manifest.purge_list.size == 0) return nullptr;
-  const auto cached = cache.Find(ComputeRedactionKey(manifest, catalog));
+  auto cached = cache.Find(ComputeRedactionKey(manifest.purge_list, catalog));
+  if (!cached) cached = cache.Find(ComputeRedactionKey(manifest.revision_index, catalog));
   return cached ? std::get<ListingPtr>(*cached) : nullptr;
 }
 
@@ -164,7 +230,7 @@ StatusOr<ListingPtr> ReuseRedactedCatalog(const TreeReader& reader, const Manife
   ZENITH_ASSIGN_OR_RETURN(const std::set<Hash> later_ids,
                           ListPurgedContentIds(reader, manifest, earlier.purge_revision));
   if (HasContentAmong(*listing, later_ids)) return nullptr;
-  reader.cache()->Insert(ComputeRedactionKey(manifest, catalog), listing,
+  reader.cache()->Insert(ComputeRedactionKey(manifest.purge_list, catalog), listing,
                          catalog.size * kDecodedSizeFactor);
   return listing;
 }
@@ -220,6 +286,7 @@ Status EditPurgeList(const TreeReader& reader, const ObjectWriter& writer,
   std::ranges::transform(removed_packs, names.begin(), &Hash::ToHex);
   TreeEditor editor(reader, writer, {});
   ZENITH_ASSIGN_OR_RETURN(root, editor.ApplyBatch(root, batch));
+  ZENITH_ASSIGN_OR_RETURN(root, KeepRelocations(reader, editor, root, names));
   ZENITH_ASSIGN_OR_RETURN(root, editor.RemoveChildren(root, {}, std::move(names)));
   ZENITH_ASSIGN_OR_RETURN(manifest.purge_list, WriteRootCatalog(writer, root));
   ZENITH_ASSIGN_OR_RETURN(auto index, RevisionIndex::Open(reader, manifest.revision_index));

@@ -31,13 +31,22 @@ StatusOr<bool> IsPackPurged(const TreeReader& reader, const Manifest& manifest, 
 // Returns an extent with the same bytes as `extent`. That is `extent` itself unless its pack is
 // purged and its bytes are not.
 StatusOr<Extent> RelocateExtent(const TreeReader& reader, const Manifest& manifest, Extent extent);
+// A publish that writes a purged pack again removes it from the list, and gc may delete it later,
+// while older trees still name it. Returns `extent` where that purge had put it, or else unchanged.
+// That pack may be deleted too, so this is only for an `extent` that cannot be loaded.
+StatusOr<Extent> RelocateUnlistedExtent(const TreeReader& reader, const Manifest& manifest,
+                                        const Extent& extent);
 
 // A purge withdraws the catalogs that hold a purged file's attributes like packs. Returns the copy
 // of `catalog` without them, or null if it is not withdrawn.
 StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
                                          const ObjectRef& catalog);
+// Likewise for a catalog that a publish has removed from the list. Only for one that is deleted.
+StatusOr<ListingPtr> LoadUnlistedCatalog(const TreeReader& reader, const Manifest& manifest,
+                                         const ObjectRef& catalog);
 // Returns the last result of LoadRedactedCatalog for `catalog` and the purge list of `manifest`, or
-// null. A publish of the same catalog changes that list, and so ends the replacement.
+// of LoadUnlistedCatalog for `manifest` itself, or null. So a publish of the same catalog ends the
+// replacement.
 ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
                                const ObjectRef& catalog);
 // Returns FindRedactedCatalog for `earlier` if LoadRedactedCatalog would give the same attributes

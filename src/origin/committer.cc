@@ -83,7 +83,8 @@ StatusOr<PurgeReport> Committer::Purge(const PublicKey& signer, const PurgeReque
   if (request.dry_run) return builder.Prepare(repository_.GetHead()->manifest, stop_token);
   const uint64_t lost_object_count = objects.GetLostObjectCount();
   for (int round = 0; round < kPurgeRoundCount; ++round) {
-    if (round == kPurgeRoundCount - 1) upload_filter.BeginPurge(request.fingerprints);
+    if (round == kPurgeRoundCount - 1)
+      upload_filter.BeginPurge(request.fingerprints, request.content_hashes);
     ZENITH_RETURN_IF_ERROR(builder.Prepare(repository_.GetHead()->manifest, stop_token).status());
     ZENITH_RETURN_IF_ERROR(objects.Sync(lost_object_count));
     while (!copier.WaitUntilCopied(GetMonotonicTime() + kStopCheckInterval)) {

@@ -62,6 +62,11 @@ class HttpOriginClient final : public OriginClient {
     return connection_->GetSessionManifest();
   }
 
+  StatusOr<Manifest> PeekCurrentManifest() override {
+    ZENITH_ASSIGN_OR_RETURN(const auto other, connection_->OpenSecondConnection());
+    return other->base_manifest();
+  }
+
   StatusOr<std::string> GetObject(const ObjectRef& object) override {
     return connection_->GetObject(object);
   }

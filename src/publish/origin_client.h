@@ -79,6 +79,8 @@ class OriginClient {
 
   // Replaces the session by a new one, and returns the origin's manifest at that time.
   virtual StatusOr<Manifest> FetchCurrentManifest() = 0;
+  // Likewise through a second session, so that this one keeps its uploads.
+  virtual StatusOr<Manifest> PeekCurrentManifest() = 0;
 
   // Downloads an object, such as a catalog of the base revision, and verifies it.
   virtual StatusOr<std::string> GetObject(const ObjectRef& object) = 0;

@@ -62,6 +62,15 @@ OriginConnection::~OriginConnection() {
   rank = std::max(rank, origins_->GetHighestRank());
 }
 
+StatusOr<std::unique_ptr<OriginConnection>> OriginConnection::OpenSecondConnection() const {
+  OriginClientOptions options = options_;
+  options.publish_id.clear();
+  options.command = std::make_shared<CommandState>();
+  options.command->origin_rank =
+      std::max(options_.command->origin_rank, origins_->GetHighestRank());
+  return Open(std::move(options), key_);
+}
+
 Status OriginConnection::Connect() {
   return Retry(options_.retry_timeout, [this] { return EnsureSession().status(); });
 }

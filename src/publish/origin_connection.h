@@ -55,6 +55,8 @@ class OriginConnection {
   // Sends a request of a session. Sets `*was_refused` if the response proves that it had no effect.
   StatusOr<std::string> Send(HttpClientRequest request, bool* was_refused = nullptr);
   void EndSession();
+  // Returns a connection with a session of its own, which is part of no command.
+  StatusOr<std::unique_ptr<OriginConnection>> OpenSecondConnection() const;
 
   HttpClientRequest MakeHttpRequest(RequestType type, const std::string& session_id,
                                     std::string_view message,

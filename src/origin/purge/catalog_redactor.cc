@@ -7,9 +7,7 @@
 #include "replication/repository_head.h"
 
 namespace zenith {
-namespace {
 
-// Returns `listing` itself if no file with one of `content_hashes` has attributes in it.
 ListingPtr RedactListing(const ListingPtr& listing, const std::set<Hash>& content_hashes) {
   std::vector<Entry> entries = listing->entries();
   bool has_changed = false;
@@ -26,6 +24,8 @@ ListingPtr RedactListing(const ListingPtr& listing, const std::set<Hash>& conten
   }
   return has_changed ? Listing::FromEntries(std::move(entries)) : listing;
 }
+
+namespace {
 
 // Returns null unless `object.hash` is a stored catalog of a version that can hold attributes, and
 // then sets `object.size`.

@@ -8,10 +8,14 @@
 #include <span>
 #include <stop_token>
 
+#include "format/entry.h"
 #include "store/hash_prefix.h"
 #include "store/object_store.h"
 
 namespace zenith {
+
+// Returns `listing` itself if no file with one of `content_hashes` has attributes in it.
+ListingPtr RedactListing(const ListingPtr& listing, const std::set<Hash>& content_hashes);
 
 // Running jobs still load the catalogs that a purge replaces. So each of these gets a copy without
 // those attributes, which has the same shard. The arguments must outlive it. Not thread-safe.

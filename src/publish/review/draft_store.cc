@@ -15,15 +15,31 @@ DraftStore::DraftStore(OriginClient& origin)
                 // A transaction reads the tree from before a purge.
                 const TreeReader reader(std::bind_front(&DraftStore::LoadObject, this),
                                         reader_.cache());
-                const ListingPtr listing =
-                    LoadRedactedCatalog(reader, origin_.base_manifest(), catalog).value_or(nullptr);
-                return listing != nullptr ? listing : StatusOr<ListingPtr>(error);
+                const auto load_copy = [&](const Manifest& manifest) {
+                  return LoadRedactedCatalog(reader, manifest, catalog).value_or(nullptr);
+                };
+                ListingPtr listing = load_copy(origin_.base_manifest());
+                if (listing != nullptr) return listing;
+                // So does a command that a purge overlaps.
+                if (const auto manifest = GetLaterManifest()) listing = load_copy(*manifest);
+                if (listing != nullptr) return listing;
+                const StatusOr<Manifest> current = origin_.PeekCurrentManifest();
+                if (current.ok()) listing = load_copy(*current);
+                if (listing == nullptr) return error;
+                const MutexLock lock(mutex_);
+                later_manifest_ = *current;
+                return listing;
               }),
       writer_(std::bind_front(&DraftStore::KeepObject, this)) {}
 
 StatusOr<EntryPtr> DraftStore::LookUpBase(const TreePath& path) const {
   ZENITH_ASSIGN_OR_RETURN(EntryPtr root, reader_.LoadRoot(origin_.base_manifest().root));
   return reader_.LookUpPath(std::move(root), path);
+}
+
+std::optional<Manifest> DraftStore::GetLaterManifest() {
+  const MutexLock lock(mutex_);
+  return later_manifest_;
 }
 
 Status DraftStore::KeepObject(const ObjectRef& object, std::string bytes) {
@@ -53,8 +69,13 @@ StatusOr<std::string> DraftStore::LoadObject(const ObjectRef& object) {
     return bytes;
   }
   lock.unlock();
-  if (FindRedactedCatalog(*reader_.cache(), origin_.base_manifest(), object) != nullptr)
+  const auto is_withdrawn = [&](const Manifest& manifest) {
+    return FindRedactedCatalog(*reader_.cache(), manifest, object) != nullptr;
+  };
+  if (const auto later = GetLaterManifest();
+      is_withdrawn(origin_.base_manifest()) || (later && is_withdrawn(*later))) {
     return NotFoundError("a purge has withdrawn catalog {}", object.hash);
+  }
   return origin_.GetObject(object);
 }
 

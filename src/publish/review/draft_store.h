@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/file_system.h"
@@ -29,6 +30,7 @@ class DraftStore {
   StatusOr<EntryPtr> LookUpBase(const TreePath& path) const;
 
  private:
+  std::optional<Manifest> GetLaterManifest();
   Status KeepObject(const ObjectRef& object, std::string bytes);
   StatusOr<std::string> LoadObject(const ObjectRef& object);
 
@@ -42,6 +44,8 @@ class DraftStore {
   std::unique_ptr<File> spool_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_map<ObjectRef, uint64_t> spool_offsets_ ABSL_GUARDED_BY(mutex_);
   uint64_t spool_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  // One with a purge after the base revision, once a load has needed it.
+  std::optional<Manifest> later_manifest_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace zenith

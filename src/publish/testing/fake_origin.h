@@ -22,6 +22,7 @@ class FakeOrigin : public OriginClient {
   uint64_t GetStartRevision() const override { return manifest_.revision; }
   uint64_t GetContentRevision() const override { return manifest_.revision; }
   StatusOr<Manifest> FetchCurrentManifest() override { return manifest_; }
+  StatusOr<Manifest> PeekCurrentManifest() override { return manifest_; }
   StatusOr<std::string> GetObject(const ObjectRef& object) override;
   StatusOr<std::string> GetObjectRange(const ObjectRef& object, uint64_t offset,
                                        uint64_t size) override {

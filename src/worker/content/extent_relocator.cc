@@ -7,16 +7,35 @@
 namespace zenith {
 namespace {
 
+// Each pack that is purged, published again and deleted adds a step. Beyond it, the read fails.
+constexpr int kMaxUnlistedStepCount = 16;
+
 bool HasFailedLoad(const FileExtent& item, const LoadContext& loads) {
   const auto outcome = item.extent.block ? loads.FindOutcome(*item.extent.block) : std::nullopt;
   return outcome && !outcome->ok();
 }
 
 // Returns an extent with the bytes of `extent` outside every purged pack, or nullopt if they are
-// purged.
+// purged. It leaves a pack that is no longer listed only for a cached block, or after a failure.
 StatusOr<std::optional<Extent>> FindRetainedExtent(const TreeReader& reader,
-                                                   const Manifest& manifest, const Extent& extent) {
-  ZENITH_ASSIGN_OR_RETURN(const Extent relocated, RelocateExtent(reader, manifest, extent));
+                                                   const Manifest& manifest, const Extent& extent,
+                                                   BlockStore& blocks, const LoadContext& loads) {
+  ZENITH_ASSIGN_OR_RETURN(Extent relocated, RelocateExtent(reader, manifest, extent));
+  for (int step = 0; step < kMaxUnlistedStepCount; ++step) {
+    ZENITH_ASSIGN_OR_RETURN(const Extent moved,
+                            RelocateUnlistedExtent(reader, manifest, relocated));
+    if (!moved.block || moved == relocated ||
+        (!HasFailedLoad({.extent = relocated}, loads) &&
+         blocks.Locate(*moved.block) != BlockStore::Location::kLocal)) {
+      break;
+    }
+    ZENITH_ASSIGN_OR_RETURN(const Extent next, RelocateExtent(reader, manifest, moved));
+    ZENITH_ASSIGN_OR_RETURN(
+        const bool is_next_purged,
+        IsPackPurged(reader, manifest, next.block.value_or(BlockRef()).pack.hash));
+    if (is_next_purged) break;
+    relocated = next;
+  }
   const Hash pack = relocated.block.value_or(BlockRef()).pack.hash;
   ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, pack));
   return is_purged ? std::nullopt : std::optional(relocated);
@@ -42,6 +61,10 @@ StatusOr<ListingPtr> ExtentRelocator::RelocateCatalog(const TreeReader& reader,
   const TreeReader cache_reader = source_.make_cache_reader(loads);
   StatusOr<ListingPtr> listing = LoadRedactedCatalog(
       loads.HasTransientFailure() ? cache_reader : reader, verified->manifest, catalog);
+  // A later revision has had this catalog again, so only its deletion justifies the copy.
+  if (listing.ok() && *listing == nullptr && !loads.HasTransientFailure() &&
+      !absl::IsCancelled(error))
+    listing = LoadUnlistedCatalog(reader, verified->manifest, catalog);
   if (!listing.ok() && !IsPending(listing.status())) {
     // An adoption fetches the purge list, but not the revision index that names the copy.
     for (const auto& earlier : source_.list_purge_manifests()) {
@@ -81,8 +104,8 @@ Status ExtentRelocator::RelocateExtents(const TreeReader& reader,
       }
     }
     const bool waits_for_list = unavailable_list_id_ != list_id || has_failed(item);
-    const StatusOr<std::optional<Extent>> retained =
-        FindRetainedExtent(waits_for_list ? reader : prefetching_reader, manifest, item.extent);
+    const StatusOr<std::optional<Extent>> retained = FindRetainedExtent(
+        waits_for_list ? reader : prefetching_reader, manifest, item.extent, blocks_, loads);
     if (waits_for_list && IsPending(retained.status())) return retained.status();
     if (!retained.ok()) {
       unavailable_list_id_ = list_id;
