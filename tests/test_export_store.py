@@ -360,3 +360,25 @@ def test_bad_input_names_its_cause_and_changes_nothing(cluster, store, tmp_path)
     assert describe_tree(store) == before
     job = ["exec", "file://relative", "--trust", cluster.trust_key, "--at=/mnt", "--", "true"]
     assert "is not file:///DIRECTORY" in run_zenith(*job, expected_exit_code=1).stderr
+
+
+def test_job_does_not_go_back_on_a_restored_store_with_another_cache(
+        cluster, store, tmp_path, monkeypatch):
+    run_export(cluster, "store", store, "app")
+    shutil.copytree(store, tmp_path / "backup")
+    publish_app(cluster, "two")
+    run_export(cluster, "store", store, "app")
+    assert read_in_job(cluster, store, "app/file") == "two"
+    shutil.rmtree(store)
+    shutil.copytree(tmp_path / "backup", store)
+    (tmp_path / "other").mkdir()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "other"))
+    result = run_zenith(*make_exec(cluster, store), "true", expected_exit_code=None)
+    assert result.returncode != 0 and "would go back to 1" in result.stderr
+
+
+def test_job_starts_on_a_tag_of_revision_0(cluster, store):
+    cluster.run_publisher_command("tag", "empty", "0")
+    result = run_zenith("exec", cluster.origin.url, "--trust", cluster.trust_key, "--at=/mnt",
+                        "--tag=empty", "--", "cat", "/mnt/.zenith/revision")
+    assert result.stdout == "0\n"

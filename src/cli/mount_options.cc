@@ -112,8 +112,6 @@ StatusOr<MountOptions> MountOptionParser::TakeOptions() {
     ZENITH_ASSIGN_OR_RETURN(client.cache_directory, SelectDefaultCache(store));
     client.caches_objects = !store;
     client.is_default_cache = true;
-    // The highest revision of a store never decreases, and thousands of jobs may start at once.
-    options_.has_revision_floor = !store || !client.tag.empty() || !client.is_pilot;
   }
   if (const auto name = options_.arguments.find("NAME"); name != options_.arguments.end()) {
     launch.kernel.source = name->second.front();  // `mount -a` compares it with fstab.

@@ -148,8 +148,7 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
     options.server.preload.process = std::move(preload_process).value_or(nullptr);
   }
   const StatusOr<std::unique_ptr<RevisionFloor>> floor =
-      options.has_revision_floor ? RevisionFloor::Open(options.client, process.mount_point())
-                                 : nullptr;
+      RevisionFloor::Open(options.client, process.mount_point());
   if (!floor.ok())
     LogWarning("after a loss of its cache, this mount may go back: {}", floor.status());
   options.client.floor = floor.ok() ? floor->get() : nullptr;

@@ -15,8 +15,6 @@ struct MountOptions {
   MountServerOptions server;
   MountArguments arguments;     // The command line by option name, for `zenith reload --set`.
   std::string metrics_address;  // HOST:PORT at which to serve /metrics and /health, or empty.
-  // False for a cache that may last for one job, whose record in the home directory would stay.
-  bool has_revision_floor = true;
 };
 
 // Implements `zenith mount`; see LaunchMount.

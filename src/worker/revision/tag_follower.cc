@@ -114,6 +114,8 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
   MutexLock lock(mutex_);
   const uint64_t recorded_number = recorded_number_;
   const uint64_t followed_number = revision_.number;
+  // A tag may name revision 0, which no record can hold.
+  const bool is_first_step = !IsResolved(revision_) && followed_number == 0 && recorded_number == 0;
   // Before Advance, which would otherwise make the previous result look like a tag that went back.
   if (tagged.ok()) tag_state_ = tagged;
   lock.unlock();
@@ -123,7 +125,8 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
       next.value_or(Revision()).number < recorded_number) {
     next = LookUpRevision(reader, manifest->manifest, recorded_number);
   }
-  const bool has_step = next.ok() && next->number > followed_number && !FindVoidedRevision();
+  const bool has_step =
+      next.ok() && (next->number > followed_number || is_first_step) && !FindVoidedRevision();
   if (has_step && may_advance) {
     if (const Status status = Advance(manifest, *next); !status.ok())
       tagged = UnavailableError("{}", status);
@@ -141,7 +144,10 @@ std::optional<TagFollower::Step> TagFollower::Update(bool may_advance) {
 
 Status TagFollower::ApplyStep(const Step& step) {
   const MutexLock update_lock(update_mutex_);
-  if (step.revision.number <= GetRevision().number) return OkStatus();
+  if (const Revision followed = GetRevision();
+      step.revision.number <= followed.number && (followed.number != 0 || IsResolved(followed))) {
+    return OkStatus();
+  }
   return Advance(step.manifest, step.revision);
 }
 
