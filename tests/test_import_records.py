@@ -8,9 +8,10 @@ import struct
 import pytest
 from cryptography.hazmat.primitives import serialization
 
-from harness import Cluster, wait_until
+from harness import Cluster, run_zenith, wait_until
 from harness.browsing import run_reader_command
 from harness.cvmfs_repository import CvmfsRepository
+from harness.fault_relay import ABORT_REQUEST_TYPE, REQUEST_TYPE_OFFSET, FaultRelay
 from harness.processes import Process
 from harness.transactions import run_transaction
 from harness.trees import write_tree
@@ -252,3 +253,66 @@ def test_follow_outlasts_a_collected_object_in_its_first_pass(
         wait_until(lambda: "confirmed" in follower.read_log())
     finally:
         follower.kill()
+
+
+@pytest.mark.parametrize("has_new_revision", [False, True])
+@pytest.mark.parametrize("is_published_again", [False, True])
+def test_purged_file_of_an_unchanged_catalog_is_restored_once(
+        cluster, old, tree, has_new_revision, is_published_again):  # noqa: F811
+    old.publish(tree)
+    run_import(cluster, old, "--path=old")
+    cluster.run_publisher_command("purge", "old/v2/bin/tool")
+    options = ["--path=old"]
+    if is_published_again:
+        cluster.publish({"tool": "tool v2"}, "copy", "--allow=purged-content")
+    else:
+        options.append("--allow=purged-content")
+    if has_new_revision:
+        old.publish(write_tree(tree, {"news": "1"}))
+    run_import(cluster, old, *options)
+    assert_is_imported(cluster, tree, "old")
+    assert "imported already" in run_import(cluster, old, *options).stderr
+
+
+def test_new_files_of_changed_catalogs_add_up_to_checkpoints(cluster, old, tree):  # noqa: F811
+    old.chunk_bytes = 1 << 20
+    old.publish(tree)
+    run_import(cluster, old)
+    contents = {f"{name}/added": os.urandom(300_000) for name in ("v1", "v2", "v3")}
+    old.publish(write_tree(tree, contents))
+    path = old.get_object_path(contents["v3/added"])
+    stored = old.files.pop(path)
+    run_import(cluster, old, "--checkpoint-size=500K", expected_exit_code=1)
+    old.files[path] = stored
+    run_import(cluster, old, "--checkpoint-size=500K")
+    assert old.get_object_path(contents["v1/added"]) not in list_downloads(old)[1]
+    assert_is_imported(cluster, tree)
+
+
+def test_change_of_nesting_downloads_no_file_again(cluster, old, tree):  # noqa: F811
+    old.publish(write_tree(tree, {"plain/library": "library"}))
+    run_import(cluster, old)
+    marker = tree / "plain/.cvmfscatalog"
+    for change_marker in (marker.touch, marker.unlink):
+        change_marker()
+        old.publish(tree)
+        run_import(cluster, old, "--checkpoint-size=1")
+        assert old.get_object_path(b"library") not in list_downloads(old)[1]
+        assert_is_imported(cluster, tree)
+
+
+def test_moved_purged_files_cost_no_attempt_each(cluster, old, tree):  # noqa: F811
+    secrets = {f"secrets/{index}": os.urandom(100) for index in range(100)}
+    old.publish(write_tree(tree, secrets))
+    run_import(cluster, old)
+    cluster.run_publisher_command("purge", *secrets)
+    (tree / "secrets").rename(tree / "moved")
+    old.publish(tree)
+    requests = []
+    with FaultRelay(cluster.origin.port) as relay:
+        relay.intercept = lambda body, forward: (requests.append(body), forward())[1]
+        result = run_zenith("import-cvmfs", relay.url, old.url, "--cvmfs-key", old.key_path,
+                            "--key", cluster.publisher_key)
+    assert result.stderr.count("which is purged") == len(secrets)
+    types = [body[REQUEST_TYPE_OFFSET:][:1] for body in requests]
+    assert 0 < types.count(bytes([ABORT_REQUEST_TYPE])) < 15

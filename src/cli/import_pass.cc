@@ -3,14 +3,18 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/text.h"
+#include "base/thread_pool.h"
 #include "catalog/purge_list.h"
 #include "cli/mount_arguments.h"
 #include "cvmfs/checkpoint_planner.h"
 #include "cvmfs/import_plan.h"
+#include "cvmfs/remote_content.h"
 #include "publish/applied_record.h"
 
 namespace zenith::cvmfs {
 namespace {
+
+constexpr int kCheckThreadCount = 8;
 
 class ImportPass {
  public:
@@ -21,22 +25,28 @@ class ImportPass {
     ZENITH_ASSIGN_OR_RETURN(const RepositoryManifest manifest, client_.FetchVerifiedManifest());
     ZENITH_RETURN_IF_ERROR(CheckName(manifest.name));
     ImportPlan plan;
-    ZENITH_RETURN_IF_ERROR(
-        ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
-          ZENITH_ASSIGN_OR_RETURN(
-              plan, PlanImport(cache_, manifest, store, base, options_.path, options_.has_tags));
-          manifest_version_ = std::max(ManifestVersion{manifest.revision, manifest.unix_seconds},
-                                       base.manifest_version);
-          plan_revision_ = store.origin().base_manifest().revision;
-          if (!plan.steps.empty() || !base.source || !repeats_last_commit) return OkStatus();
-          fmt::print(stderr, "revision {} of {} is imported already{}\n", base.source->revision,
-                     Quote(manifest.name),
-                     base.source->revision > manifest.revision
-                         ? fmt::format(", and the server has only {}", manifest.revision)
-                         : "");
-          return plan.tag_operations.empty() && !plan.has_newer_tags ? ConfirmImport(store.origin())
-                                                                     : OkStatus();
-        }));
+    ZENITH_RETURN_IF_ERROR(ReadRepository([&](const DraftStore& store, ImportBase base) -> Status {
+      // This reads the changes since the latest import, which an idle --follow must not repeat.
+      if (base.source && (repeats_last_commit || manifest.revision > base.source->revision)) {
+        ZENITH_ASSIGN_OR_RETURN(
+            restores_files_,
+            base.MayLackRestoredFiles(store, GetGuard().Allows(GuardRule::kPurgedContent)));
+        base.is_outdated |= restores_files_;
+      }
+      ZENITH_ASSIGN_OR_RETURN(
+          plan, PlanImport(cache_, manifest, store, base, options_.path, options_.has_tags));
+      manifest_version_ = std::max(ManifestVersion{manifest.revision, manifest.unix_seconds},
+                                   base.manifest_version);
+      plan_revision_ = store.origin().base_manifest().revision;
+      if (!plan.steps.empty() || !base.source || !repeats_last_commit) return OkStatus();
+      fmt::print(stderr, "revision {} of {} is imported already{}\n", base.source->revision,
+                 Quote(manifest.name),
+                 base.source->revision > manifest.revision
+                     ? fmt::format(", and the server has only {}", manifest.revision)
+                     : "");
+      return plan.tag_operations.empty() && !plan.has_newer_tags ? ConfirmImport(store.origin())
+                                                                 : OkStatus();
+    }));
     ZENITH_RETURN_IF_ERROR(ImportRevisions(plan));
     if (!plan.tag_operations.empty() || (plan.steps.empty() && plan.has_newer_tags))
       ZENITH_RETURN_IF_ERROR(CommitTags(plan.tag_operations));
@@ -60,8 +70,14 @@ class ImportPass {
     ZENITH_ASSIGN_OR_RETURN(const auto origin, BeginSession(options_.run.commit, {options_.path}));
     ZENITH_RETURN_IF_ERROR(CheckRepositoryPaths(*origin, GetGuard().absolute_paths));
     const DraftStore store(*origin);
-    ZENITH_ASSIGN_OR_RETURN(const ImportBase base, ImportBase::Load(store, options_.path));
+    ZENITH_ASSIGN_OR_RETURN(const ImportBase base, LoadBase(store));
     return read(store, base);
+  }
+
+  StatusOr<ImportBase> LoadBase(const DraftStore& store) const {
+    ZENITH_ASSIGN_OR_RETURN(ImportBase base, ImportBase::Load(store, options_.path));
+    base.is_outdated |= restores_files_;
+    return base;
   }
 
   const LossGuardOptions& GetGuard() const { return options_.run.publish.review.guard; }
@@ -81,6 +97,7 @@ class ImportPass {
       if (catalog != nullptr) {
         ZENITH_RETURN_IF_ERROR(CheckIsPublic(*catalog, step.source));
         ZENITH_RETURN_IF_ERROR(ImportRevision(step));
+        restores_files_ = false;
         continue;
       }
       for (const std::string& tag : step.tags)
@@ -152,7 +169,7 @@ class ImportPass {
   }
 
   StatusOr<SourceContext> MakeContext(const DraftStore& store, const SourceRevision& source) {
-    ZENITH_ASSIGN_OR_RETURN(ImportBase base, ImportBase::Load(store, options_.path));
+    ZENITH_ASSIGN_OR_RETURN(ImportBase base, LoadBase(store));
     ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
     if (!GetGuard().Allows(GuardRule::kPurgedContent)) {
       const Manifest& manifest = store.origin().base_manifest();
@@ -186,9 +203,35 @@ class ImportPass {
     return OkStatus();
   }
 
-  // An attempt fails at the first read of a purged file, which the next one omits.
+  // Downloads the new files of `source`, after which `purge_filter_` knows the purged ones.
+  Status FindPurgedFiles(Source& source) const {
+    constexpr size_t kBatchFileCount = 1024;
+    std::vector<std::shared_ptr<const RemoteContent>> batch;
+    for (bool has_ended = false; !has_ended;) {
+      ZENITH_ASSIGN_OR_RETURN(const std::optional<SourceItem> item, source.ReadNextItem());
+      has_ended = !item;
+      if (item && item->content != nullptr && item->entry.size > 0)
+        batch.push_back(std::static_pointer_cast<const RemoteContent>(item->content));
+      if (!has_ended && batch.size() < kBatchFileCount) continue;
+      ZENITH_RETURN_IF_ERROR(RunInParallel(batch.size(), kCheckThreadCount, [&](size_t index) {
+        return std::exchange(batch[index], nullptr)->IsPurged().status();
+      }));
+      batch.clear();
+    }
+    return OkStatus();
+  }
+
+  // An attempt fails at the first read of a purged file, which the next one omits. After two such
+  // failures, one more download finds all the others.
   StatusOr<int> PublishWithoutPurgedFiles(const PublishRunOptions& run, const PathChange& change) {
-    while (true) {
+    for (int failure_count = 0;; ++failure_count) {
+      if (failure_count == 2) {
+        ZENITH_RETURN_IF_ERROR(
+            ReadRepository([&](const DraftStore& store, const ImportBase&) -> Status {
+              ZENITH_ASSIGN_OR_RETURN(const auto source, change.open_source(store));
+              return FindPurgedFiles(*source);
+            }));
+      }
       const size_t purged_file_count = purge_filter_.GetPurgedFileCount();
       PublishRunOptions attempt = run;
       StatusOr<int> exit_code = RunPublish(attempt, change);
@@ -258,6 +301,12 @@ class ImportPass {
         ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
           ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
           source.format_version = store.origin().base_manifest().format_version;
+          ZENITH_ASSIGN_OR_RETURN(
+              const std::set<Hash> purged_ids,
+              ListPurgedContentIds(store.reader(), store.origin().base_manifest(), 0));
+          // The checkpoints of an earlier command may have omitted some.
+          source.has_purged_content = GetGuard().Allows(GuardRule::kPurgedContent) &&
+                                      !purged_ids.empty() && base.checkpoints == nullptr;
           if (base.source) old_root = {base.source->root_catalog};
           if (!IsDirectory(base.checkpoints.get())) return OkStatus();
           return store.reader().ListDirectory(*base.checkpoints, 0, [&](const Entry& entry) {
@@ -324,6 +373,7 @@ class ImportPass {
   // Each commit has a later start revision, since when alone the origin detects changes of tags.
   uint64_t plan_revision_ = 0;
   ManifestVersion manifest_version_;
+  bool restores_files_ = false;  // See ImportBase::MayLackRestoredFiles.
   int exit_code_ = 0;
 };
 

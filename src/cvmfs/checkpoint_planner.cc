@@ -16,7 +16,12 @@ constexpr size_t kPrefetchedCatalogCount = 32;
 constexpr int kMaxNestingDepth = 256;
 
 struct ChangedCatalog : NestedCatalog {
-  std::optional<CatalogRef> old_ref;
+  std::optional<CatalogRef> old_ref;  // The catalog that held its directory in the previous import.
+};
+
+struct PendingFiles {
+  std::vector<CheckpointFile> files;
+  double byte_count = 0;
 };
 
 class CheckpointPlanner {
@@ -39,7 +44,8 @@ class CheckpointPlanner {
     if (changed.old_ref) {
       ZENITH_ASSIGN_OR_RETURN(old_catalog, OpenOldCatalog(cache_, *changed.old_ref));
     }
-    const std::vector<ChangedCatalog> children = ListChangedChildren(*catalog, old_catalog.get());
+    const std::vector<ChangedCatalog> children =
+        ListChangedChildren(*catalog, old_catalog.get(), changed.old_ref);
     for (size_t index = 0, requested_count = 0; index < children.size(); ++index) {
       while (requested_count < std::min(index + kPrefetchedCatalogCount, children.size())) {
         RequestCatalogs(children[requested_count++]);
@@ -49,10 +55,14 @@ class CheckpointPlanner {
     ZENITH_ASSIGN_OR_RETURN(const SubtreeCounts counts, catalog->CountEntries());
     const double catalog_bytes = static_cast<double>(counts.byte_count) +
                                  kEntryWeightBytes * static_cast<double>(counts.entry_count);
-    if (catalog_bytes > checkpoint_bytes_)
-      ZENITH_RETURN_IF_ERROR(WriteFiles(*catalog, old_catalog.get(), changed.path));
     // A changed catalog takes its unchanged files from its predecessor, in the final commit.
-    if (depth == 0 || changed.old_ref) return OkStatus();
+    if (changed.old_ref)
+      return WriteFiles(*catalog, old_catalog.get(), changed.path, changed_files_);
+    if (catalog_bytes > checkpoint_bytes_) {
+      PendingFiles pending;
+      ZENITH_RETURN_IF_ERROR(WriteFiles(*catalog, nullptr, changed.path, pending));
+    }
+    if (depth == 0) return OkStatus();
     while (!pending_.empty() && pending_.back().path.starts_with(changed.path + '/')) {
       pending_.pop_back();
     }
@@ -69,10 +79,10 @@ class CheckpointPlanner {
     checkpoint_bytes_ = std::min(2 * checkpoint_bytes_, max_checkpoint_bytes_);
   }
 
-  Status WriteFiles(const Catalog& catalog, const Catalog* old_catalog, const std::string& path) {
-    std::vector<CheckpointFile> files;
-    double byte_count = 0;
+  Status WriteFiles(const Catalog& catalog, const Catalog* old_catalog, const std::string& path,
+                    PendingFiles& pending) {
     return VisitNewFiles(catalog, old_catalog, path, [&](CheckpointFile file) {
+      auto& [files, byte_count] = pending;
       byte_count += kEntryWeightBytes + static_cast<double>(file.size);
       files.push_back(std::move(file));
       if (byte_count < checkpoint_bytes_ && files.size() < kMaxCheckpointFileCount)
@@ -90,12 +100,15 @@ class CheckpointPlanner {
   }
 
   std::vector<ChangedCatalog> ListChangedChildren(const Catalog& catalog,
-                                                  const Catalog* old_catalog) const {
+                                                  const Catalog* old_catalog,
+                                                  const std::optional<CatalogRef>& old_ref) const {
     std::vector<ChangedCatalog> children;
     for (const auto& [path, ref] : catalog.nested_catalogs()) {
       ChangedCatalog child{{path, ref}};
       if (old_catalog != nullptr && old_catalog->nested_catalogs().contains(path)) {
         child.old_ref = old_catalog->nested_catalogs().at(path);
+      } else if (old_catalog != nullptr && old_catalog->LoadTopEntry(path).ok()) {
+        child.old_ref = old_ref;  // A directory has become a nested catalog.
       }
       const bool is_unchanged = child.old_ref && child.old_ref->hash == ref.hash;
       // The hidden directory of snapshots is a nested catalog too.
@@ -113,6 +126,7 @@ class CheckpointPlanner {
   const CheckpointWriter& write_;
   std::vector<NestedCatalog> pending_;  // None lies below another.
   double pending_bytes_ = 0;
+  PendingFiles changed_files_;  // The new files of all changed catalogs.
 };
 
 }  // namespace

@@ -105,9 +105,11 @@ Status VisitNewFiles(const Catalog& catalog, const Catalog* old_catalog,
   for (const CatalogEntry& child : children) {
     if (!child.defect.empty() || child.nested_catalog != nullptr) continue;
     const std::string child_path = directory_path + '/' + child.entry.name;
-    if (child.entry.is_directory())
-      ZENITH_RETURN_IF_ERROR(VisitNewFiles(catalog, old_catalog, child_path, visit));
     const CatalogEntry* old_child = FindChild(old_children, child.entry.name);
+    // The final commit takes the files of a dissolved nested catalog from that.
+    if (child.entry.is_directory() &&
+        (old_child == nullptr || old_child->nested_catalog == nullptr))
+      ZENITH_RETURN_IF_ERROR(VisitNewFiles(catalog, old_catalog, child_path, visit));
     if (child.parts.empty() || (old_child != nullptr && old_child->parts == child.parts)) continue;
     ZENITH_RETURN_IF_ERROR(
         visit({child_path, JoinTreePaths(path, TreePath{GetCheckpointName(child)}),

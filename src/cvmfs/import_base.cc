@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "catalog/purge_list.h"
 #include "catalog/tree_diff.h"
 #include "publish/modes.h"
 
@@ -116,14 +117,16 @@ std::optional<SourceRevision> SourceRevision::Parse(const std::string& message) 
   if (!hash.ok()) return std::nullopt;
   return SourceRevision{
       fields["cvmfs"], fields["revision"], *hash,
-      fields["format"].is_number_unsigned() ? fields["format"].get<uint64_t>() : 0};
+      fields["format"].is_number_unsigned() ? fields["format"].get<uint64_t>() : 0,
+      fields["purged"] == true};
 }
 
 std::string SourceRevision::FormatMessage() const {
-  const nlohmann::ordered_json fields = {{"cvmfs", repository_name},
-                                         {"revision", revision},
-                                         {"catalog", root_catalog.ToString()},
-                                         {"format", format_version}};
+  nlohmann::ordered_json fields = {{"cvmfs", repository_name},
+                                   {"revision", revision},
+                                   {"catalog", root_catalog.ToString()},
+                                   {"format", format_version}};
+  if (has_purged_content) fields["purged"] = true;
   return fields.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
@@ -144,6 +147,33 @@ std::string GeneratePublishId(const TreePath& path, const ManifestVersion& versi
 
 bool IsImportPublishId(const TreePath& path, std::string_view publish_id) {
   return publish_id.starts_with(GetPublishIdPrefix(path));
+}
+
+StatusOr<bool> ImportBase::MayLackRestoredFiles(const DraftStore& store,
+                                                bool allows_purged_content) const {
+  if (!source) return false;
+  const TreeReader& reader = store.reader();
+  const Manifest& head = store.origin().base_manifest();
+  const bool was_complete = source->has_purged_content;
+  ZENITH_ASSIGN_OR_RETURN(const std::set<Hash> absent_ids,
+                          ListPurgedContentIds(reader, head, was_complete ? imported_revision : 0));
+  if (absent_ids.empty() || allows_purged_content) return !absent_ids.empty();
+  // The latest import has seen the content of its own revision.
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, head.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionRecord record, index.GetRevision(imported_revision));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr old_root, reader.LoadRoot(record.root));
+  ZENITH_ASSIGN_OR_RETURN(const EntryPtr root, store.LookUpBase({}));
+  bool is_restored = false;
+  const auto visit = [&](const TreePath& /*path*/, const Entry* before, const Entry* after) {
+    if (after != nullptr && after->is_file() && after->size > 0 &&
+        (before == nullptr || before->content_hash != after->content_hash)) {
+      is_restored |= absent_ids.contains(ComputePurgedContentId(after->content_hash));
+    }
+    return after != nullptr && !is_restored;
+  };
+  ZENITH_RETURN_IF_ERROR(
+      DiffTrees(reader, old_root.get(), root.get(), visit, CatalogLoading::kParallel));
+  return is_restored;
 }
 
 StatusOr<ImportBase> ImportBase::Load(const DraftStore& store, const TreePath& path) {

@@ -23,7 +23,8 @@ struct SourceRevision {
   std::string repository_name;
   uint64_t revision = 0;
   ContentHash root_catalog;
-  uint64_t format_version = 0;  // Into which it was imported. Version 0.5.0 recorded none.
+  uint64_t format_version = 0;      // Into which it was imported. Version 0.5.0 recorded none.
+  bool has_purged_content = false;  // The import has omitted no file for an earlier purge.
 };
 
 // Orders the manifests of a CernVM-FS repository. A change of tags keeps the revision.
@@ -48,6 +49,10 @@ bool IsImportPublishId(const TreePath& path, std::string_view publish_id);
 struct ImportBase {
   // Reads the base revision of `store`.
   static StatusOr<ImportBase> Load(const DraftStore& store, const TreePath& path);
+
+  // Whether `tree` may lack a purged file that an import would now write, because it
+  // `allows_purged_content`, or because a later revision has that content again.
+  StatusOr<bool> MayLackRestoredFiles(const DraftStore& store, bool allows_purged_content) const;
 
   std::optional<SourceRevision> source;  // Of the latest import.
   uint64_t imported_revision = 0;        // The Zenith revision that it has made.
