@@ -62,12 +62,10 @@ after 256 later publishes, which five attempts did not reproduce.
 - A takeover under review keeps the shorter of two manifest lifetimes, even a forged one.
 - The first removal after an origin's start reads every catalog of a large tree.
 - A redacted directory gives `EIO` if an outage begins before the mount has the list of a later purge.
-- An import repeats its commit for each moved purged file: 300 took 21 s instead of 1.2.
 
 ## Seen, and left alone
 
 - Eight jobs of 100,000 traced files get the daemon killed under 256 MiB. [Two attempts](mount-bounds.md#several-large-jobs-under-256-mib) did not end that.
-- The guard misses a symlink to `/mnt/repo/x/v6/share/x` when `x/v6` is removed, as 0.5.0 does. It also skips a catalog that the origin cannot read.
 - While a release inherits its traces, `profile show` calls its predecessor's `EXACT`, `export` stores the provisional entries, and a proxy of 0.5.0 can report the predecessor's push as complete.
 - `zenith reload` and `zenith exec` wait for a frozen cache disk, and so does an unmount if the proxy fails too.
 - A `STARTD.STARTER` in a `LOCAL_CONFIG_DIR` that a local file adds replaces the package's starter.

@@ -39,8 +39,11 @@ def test_environment_precedes_the_table_unless_it_excludes_the_replicas(
     publish_table(cluster, {"proxy": proxies[0]})
     monkeypatch.setenv("http_proxy", proxies[1] + "/")
     assert list_proxies(start_mount(cluster)) == proxies[1:]
-    monkeypatch.setenv("no_proxy", "example.org, 127.0.0.1")
-    assert list_proxies(start_mount(cluster)) == proxies[:1]
+    monkeypatch.setenv("no_proxy", "10.0.0.0/8")
+    assert list_proxies(start_mount(cluster)) == proxies[1:]
+    for exclusions in ("example.org, 127.0.0.1", "127.0.0.0/8"):
+        monkeypatch.setenv("no_proxy", exclusions)
+        assert list_proxies(start_mount(cluster)) == proxies[:1]
 
 
 def test_mount_follows_the_table_at_each_reload_and_goes_direct_without_its_proxy(cluster, proxies):

@@ -2,6 +2,9 @@
 
 import json
 import random
+import zlib
+
+import pytest
 
 from harness.repositories import check_directory, list_objects
 from test_purge import SECRET, assert_no_copies, collect_garbage, list_servers, purge, read_files
@@ -50,3 +53,20 @@ def test_quick_purge_reaches_the_old_and_the_new_packs(running_cluster):
     purge(running_cluster, "app/v1/lib/0.key", "--quick")
     assert_no_copies(list_servers(running_cluster), SECRET)
     assert read_files(running_cluster.start_mount().path / "app/v1") == libraries
+
+
+@pytest.mark.parametrize("removed_size", [2500, 6000])
+def test_removed_files_that_were_compressed_already_leave_the_packs(running_cluster, removed_size):
+    generator = random.Random(3)
+    words = [f"identifier_{index}".encode() for index in range(16)]
+    headers = {f"{index:03}.h": b" ".join(generator.choices(words, k=1500)) for index in range(300)}
+    archives = {f"{name}.gz": generator.randbytes(removed_size) for name in headers}
+    running_cluster.publish({**headers, **archives}, "app/v1")
+    running_cluster.run_publisher_command("rm", *(f"app/v1/{name}" for name in archives))
+    repack(running_cluster)
+    assert not repack(running_cluster)["changed"]
+    collect_garbage(running_cluster, "--keep=0")
+    stored_bytes = sum(
+        path.stat().st_size for path in list_objects(running_cluster.origin.directory))
+    assert stored_bytes < 1.5 * len(zlib.compress(b"".join(headers.values()), 1))
+    assert read_files(running_cluster.start_mount().path / "app/v1") == headers

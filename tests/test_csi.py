@@ -113,6 +113,8 @@ def test_bad_request_names_its_cause_and_creates_nothing(plugin):
         ({"capability": {"mount": {"mount_flags": ["noexec"]}}}, '"noexec"'),
     ]:
         assert message in plugin.publish("volume", **fields)
+    for capability in ({}, {"mount": {"mount_flags": ["noexec"]}}):
+        assert plugin.publish("volume", capability=capability).startswith("FAILED_PRECONDITION")
     assert not (plugin.directory / "volume").exists()
     assert plugin.call("/csi.v1.Node/NodeGetInfo", reply_type="NodeInfo") == 'OK node_id: "worker"'
     for method in ("/csi.v1.Identity/GetPluginInfo", "/pluginregistration.Registration/GetInfo"):

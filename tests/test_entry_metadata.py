@@ -303,6 +303,16 @@ def test_escaped_attribute_names_of_an_archive_are_decoded(cluster, tmp_path, es
         "file": {"user.a=b %": b"1", "user.%3D%20": b"2"}}
 
 
+def test_attributes_of_a_cvmfs_client_in_an_archive_are_dropped(cluster, tmp_path):
+    with tarfile.open(tmp_path / "a.tar", "w", format=tarfile.PAX_FORMAT) as archive:
+        for name, attributes in {"client": ["fqrn", "proxy"], "other": ["proxy"]}.items():
+            member = tarfile.TarInfo(name)
+            member.pax_headers = {f"SCHILY.xattr.user.{key}": "1" for key in attributes}
+            archive.addfile(member)
+    cluster.publish(tmp_path / "a.tar", "app")
+    assert list_attributes(get_current_tree(cluster)) == {"other": {"user.proxy": b"1"}}
+
+
 def test_concurrent_changes_of_a_directory_s_attributes_conflict_and_rebase(cluster, source):
     cluster.publish(source, "app")
     tree = get_current_tree(cluster)

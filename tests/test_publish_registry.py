@@ -194,3 +194,31 @@ def test_tag_that_moves_away_and_back_gets_the_content_of_its_digest(cluster, re
     cluster.run_publisher_command("publish", registry.image + ":latest", "--path=image")
     assert read_file(cluster, HOST_ARCHITECTURE) == "1"
     assert digest in read_file(cluster, ".singularity.d/registry-source")
+
+
+def test_variant_that_only_the_index_states_can_be_selected(cluster, registry):
+    manifests = [
+        {**write_manifest(registry.layout, [{variant: "1"}], architecture="arm"),
+         "platform": {"os": "linux", "architecture": "arm", "variant": variant}}
+        for variant in ("v5", "v6")
+    ]
+    index = {"schemaVersion": 2, "manifests": manifests}
+    registry.latest = write_blob(registry.layout, "index.v1+json", index)["digest"]
+    for variant in ("v5", "v6"):
+        cluster.run_publisher_command("publish", registry.image, f"--path={variant}",
+                                      f"--platform=linux/arm/{variant}")
+        assert run_reader_command(cluster, "cat", f"{variant}/{variant}").stdout == "1"
+
+
+def test_if_changed_refuses_to_exclude_the_digest(cluster, registry):
+    arguments = ["publish", registry.image, "--path=image", "--if-changed"]
+    for pattern in ("./.singularity.d", "registry-*"):
+        result = cluster.run_publisher_command(*arguments, f"--exclude={pattern}",
+                                               expected_exit_code=2)
+        assert "--if-changed reads the digest" in result.stderr
+    for _ in range(2):
+        cluster.run_publisher_command(*arguments, "--exclude=./.singularity.d/[!r]*",
+                                      "--exclude=./.singularity.d/runscript")
+    assert cluster.origin.get_revision() == 1
+    names = run_reader_command(cluster, "ls", "image/.singularity.d").stdout.split()
+    assert names == ["registry-source"]

@@ -65,13 +65,29 @@ StatusOr<int> PublishRegistryImage(PublishCommandOptions& options, const TreePat
   }
   ZENITH_ASSIGN_OR_RETURN(options.source, image->DownloadLayout());
   options.image.provenance = format_provenance();
+  options.image.platform = image->FetchLayoutPlatform(options.image.platform);
   return RunPublish(options, GetMainChange(options));
+}
+
+bool ExcludesProvenance(const FilterOptions& filter) {
+  ExcludePatterns patterns(filter.exclude_patterns);
+  const std::vector<std::string_view> names = SplitText(kProvenancePath, '/');
+  const std::string directory_name(names.front());
+  return patterns.MatchEntry('/' + directory_name, MakeDirectoryEntry(directory_name)) ||
+         patterns.MatchEntry(fmt::format("/{}", kProvenancePath),
+                             {.name = std::string(names.back())});
 }
 
 Status ValidateOptions(const PublishCommandOptions& options) {
   ZENITH_RETURN_IF_ERROR(ValidateFilterOptions(options));
   if (options.skips_unchanged_image && !IsRegistryReference(options.source)) {
     return InvalidArgumentError("--if-changed needs a SOURCE of the form docker://IMAGE");
+  }
+  if (options.skips_unchanged_image && ExcludesProvenance(options.publish.filter)) {
+    return InvalidArgumentError(
+        "--if-changed reads the digest from {}, which --exclude omits; to omit the configuration, "
+        "give --exclude './.singularity.d/[!r]*' --exclude ./.singularity.d/runscript",
+        kProvenancePath);
   }
   if (!options.source.empty()) {
     return options.path ? OkStatus() : InvalidArgumentError("--path is required");

@@ -47,11 +47,15 @@ class NodeService final : public csi::v1::Node::Service {
  private:
   grpc::Status NodePublishVolume(ServerContext*, const csi::v1::PublishRequest* request,
                                  Empty*) override {
-    if (request->volume_id().empty() || !request->volume_capability().has_mount())
+    if (request->volume_id().empty() || !request->has_volume_capability())
       return MakeReply(InvalidArgumentError("a volume needs an ID, and the mode Filesystem"));
+    // The specification gives this code to a capability that the volume does not support.
+    if (!request->volume_capability().has_mount())
+      return MakeReply(FailedPreconditionError("a volume needs the mode Filesystem"));
     for (const std::string& flag : request->volume_capability().mount().mount_flags()) {
       if (flag == "ro" || flag == "nosuid" || flag == "nodev") continue;
-      return MakeReply(InvalidArgumentError("give the option {} to the node's mount", Quote(flag)));
+      return MakeReply(
+          FailedPreconditionError("give the option {} to the node's mount", Quote(flag)));
     }
     const auto& context = request->volume_context();
     return MakeReply(

@@ -10,6 +10,7 @@
 #include "format/path.h"
 #include "publish/access_acl.h"
 #include "publish/archive_trailer.h"
+#include "publish/file_attributes.h"
 #include "publish/nfs4_acl.h"
 
 namespace zenith {
@@ -118,9 +119,10 @@ Status ReadExtendedAttributes(archive_entry* header, std::string_view header_byt
     attributes.emplace(ToView(name), std::string(static_cast<const char*>(value), size));
   }
   ZENITH_RETURN_IF_ERROR(DecodeAttributeNames(header_bytes, attributes));
+  const bool is_cvmfs = attributes.contains(kCvmfsAttribute);
   std::erase_if(attributes, [&](const auto& attribute) {
     // Linux lets no program read a user attribute of a symlink.
-    if (IsUserAttribute(attribute.first) && !member.entry.is_symlink()) return false;
+    if (IsUserAttribute(attribute.first) && !is_cvmfs && !member.entry.is_symlink()) return false;
     member.has_dropped_attributes |= IsSignificantAttribute(attribute.first);
     member.has_unknown_acl |= IsUnknownAclAttribute(attribute.first);
     return true;

@@ -12,9 +12,6 @@
 namespace zenith {
 namespace {
 
-// A CernVM-FS client can list its own state, such as this name, as attributes of every file.
-constexpr std::string_view kCvmfsAttribute = "user.fqrn";
-
 // The C library has neither wrappers nor numbers for these. They are equal on x86-64 and arm64.
 constexpr int kGetXattrAtNumber = 464;
 constexpr int kListXattrAtNumber = 465;

@@ -11,6 +11,9 @@
 
 namespace zenith {
 
+// A CernVM-FS client can list its own state, such as this name, as attributes of every file.
+inline constexpr char kCvmfsAttribute[] = "user.fqrn";
+
 // Whether the kernel has getxattrat and listxattrat, as Linux has from 6.13. They save the lookup
 // of /proc/self/fd, for which the threads of a walk contend. See journal/attribute-lookups.md.
 bool HasRelativeAttributeCalls();

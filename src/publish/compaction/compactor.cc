@@ -24,6 +24,11 @@ struct BlockMove {
 using BlockMoves = std::map<BlockRef, BlockMove>;
 
 Status LoadBlock(const BlockRef& block, std::string_view stored, BlockMove& move) {
+  if (move.is_copy && block.IsCompressed() && GetUsedFraction(block, *move.used_ranges) < 1) {
+    ZENITH_ASSIGN_OR_RETURN(const double fraction,
+                            MeasureUsedFraction(block, stored, *move.used_ranges));
+    move.is_copy = fraction >= kCompactUtilization;
+  }
   if (move.is_copy) {
     move.bytes = stored;
     return VerifyBlock(block, stored);

@@ -7,12 +7,15 @@
 
 #include "base/logging.h"
 #include "catalog/tree_diff.h"
+#include "publish/block_downloader.h"
 #include "publish/tuning.h"
 
 namespace zenith {
 namespace {
 
 using namespace publish_tuning;
+
+constexpr size_t kSampledBlockCount = 64;
 
 // Calls `visit` for each stored extent below `top`, except below `skipped_path`.
 Status VisitExtents(const TreeReader& reader, const Entry& top, const TreePath* skipped_path,
@@ -87,6 +90,55 @@ double GetExcessBytes(const std::vector<SparsePack>& packs, double ratio) {
   return excess_bytes;
 }
 
+// Corrects `used_bytes` by compressing the used ranges of a sample of the partly used blocks.
+void SampleUsedBytes(OriginClient& origin, std::vector<SparsePack>& packs) {
+  struct PartialBlock {
+    SparsePack* pack;
+    const BlockRanges::mapped_type* ranges;
+    double estimated_bytes;
+    std::optional<double> measured_bytes;
+  };
+  std::map<BlockRef, PartialBlock> blocks;
+  double partial_bytes = 0;
+  for (SparsePack& pack : packs) {
+    for (const auto& [block, ranges] : pack.used_ranges) {
+      const double fraction = GetUsedFraction(block, ranges);
+      if (fraction == 1 || !block.IsCompressed()) continue;
+      blocks[block] = {&pack, &ranges, fraction * block.stored_size};
+      partial_bytes += fraction * block.stored_size;
+    }
+  }
+  if (GetExcessBytes(packs, kCompactionRatio) + kCompactionRatio * partial_bytes <= 0) return;
+  std::set<BlockRef> sample;
+  const size_t stride = blocks.size() / kSampledBlockCount + 1;
+  for (size_t index = 0; const auto& [block, partial] : blocks) {
+    if (index++ % stride == 0) sample.insert(block);
+  }
+  // The origin may lack a pack that this publish has written. The first estimate then stays.
+  DownloadBlocks(origin, sample, kDownloadThreadCount,
+                 [&](const BlockRef& block, std::string_view stored) -> Status {
+                   PartialBlock& partial = blocks.at(block);
+                   ZENITH_ASSIGN_OR_RETURN(const double fraction,
+                                           MeasureUsedFraction(block, stored, *partial.ranges));
+                   partial.measured_bytes = fraction * block.stored_size;
+                   return OkStatus();
+                 })
+      .IgnoreError();
+  double estimated_bytes = 0;
+  double measured_bytes = 0;
+  for (const auto& [block, partial] : blocks) {
+    estimated_bytes += partial.measured_bytes ? partial.estimated_bytes : 0;
+    measured_bytes += partial.measured_bytes.value_or(0);
+  }
+  if (estimated_bytes == 0) return;
+  for (const auto& [block, partial] : blocks) {
+    const double scaled_bytes = std::min<double>(
+        partial.estimated_bytes * measured_bytes / estimated_bytes, block.stored_size);
+    partial.pack->used_bytes +=
+        partial.measured_bytes.value_or(scaled_bytes) - partial.estimated_bytes;
+  }
+}
+
 // Keeps the least used of `packs`, as many as kCompactedRatio requires.
 void KeepLeastUsedPacks(std::vector<SparsePack>& packs) {
   const auto get_utilization = [](const SparsePack& pack) {
@@ -112,6 +164,7 @@ void KeepLeastUsedPacks(std::vector<SparsePack>& packs) {
 StatusOr<std::vector<SparsePack>> FindSparsePacks(const DraftStore& draft,
                                                   const CompactionScope& scope) {
   ZENITH_ASSIGN_OR_RETURN(std::vector<SparsePack> packs, MeasurePacks(draft.reader(), scope));
+  SampleUsedBytes(draft.origin(), packs);
   if (!scope.ignores_other_paths && GetExcessBytes(packs, kCompactionRatio) > 0) {
     ZENITH_ASSIGN_OR_RETURN(const auto other_packs, ListOtherPacks(draft, scope.path));
     std::erase_if(packs, [&](const SparsePack& pack) { return other_packs.contains(pack.pack); });
@@ -133,6 +186,18 @@ double GetUsedFraction(const BlockRef& block, const BlockRanges::mapped_type& ra
   double used_bytes = 0;
   for (const auto& [begin, end] : ranges) used_bytes += end - begin;
   return used_bytes / block.content_size;
+}
+
+StatusOr<double> MeasureUsedFraction(const BlockRef& block, std::string_view stored,
+                                     const BlockRanges::mapped_type& ranges) {
+  ZENITH_ASSIGN_OR_RETURN(const std::string content, DecodeBlock(block, stored));
+  std::string used;
+  for (const auto& [begin, end] : ranges) used.append(content, begin, end - begin);
+  // The level of `stored` is unknown, so both parts are compressed alike.
+  const auto get_size = [](std::string_view bytes) {
+    return static_cast<double>(EncodeBlock(bytes, /*zstd_level=*/1).size());
+  };
+  return std::min(1.0, get_size(used) / get_size(content));
 }
 
 StatusOr<std::vector<SparsePack>> SelectSparsePacks(const DraftStore& draft,

@@ -11,11 +11,16 @@ namespace zenith {
 struct SparsePack {
   ObjectRef pack;
   BlockRanges used_ranges;
-  double used_bytes = 0;  // Stored. It assumes that all content of a block compresses alike.
+  double used_bytes = 0;  // Stored. An estimate, from a sample of the partly used blocks.
 };
 
 // Returns the fraction of the content of `block` that `ranges` cover.
 double GetUsedFraction(const BlockRef& block, const BlockRanges::mapped_type& ranges);
+
+// Returns the fraction of the `stored` bytes of `block` that `ranges` need. It is far lower than
+// GetUsedFraction if the other bytes were compressed already.
+StatusOr<double> MeasureUsedFraction(const BlockRef& block, std::string_view stored,
+                                     const BlockRanges::mapped_type& ranges);
 
 struct CompactionScope {
   const TreePath& path;

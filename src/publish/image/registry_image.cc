@@ -123,6 +123,25 @@ std::string RegistryImage::FormatProvenance() const {
   return fmt::format("{}@{} {}\n", name_, digest_, platform_);
 }
 
+std::string RegistryImage::FetchLayoutPlatform(const std::string& requested) const {
+  Platform platform = Platform::Parse(platform_);
+  if (platform.variant.empty()) return requested;
+  const std::string text = RunSkopeo({"inspect", "--raw", name_ + "@" + digest_}).value_or("");
+  nlohmann::json index = ParseBoundedJson(text).value_or(nlohmann::json());
+  if (!index.contains("manifests")) return requested;
+  for (nlohmann::json& descriptor : index["manifests"]) {
+    if (!descriptor.contains("platform") || !descriptor["platform"].is_object()) continue;
+    nlohmann::json& listed = descriptor["platform"];
+    if (listed["os"] != platform.os || listed["architecture"] != platform.architecture ||
+        listed["variant"] != platform.variant) {
+      continue;
+    }
+    platform.variant.clear();
+    return platform.ToString();
+  }
+  return requested;
+}
+
 StatusOr<std::string> RegistryImage::DownloadLayout() {
   RemoveAbandonedDirectories();
   std::string directory = fmt::format("{}/{}XXXXXX", GetSpoolDirectory(), kDirectoryPrefix);

@@ -27,6 +27,9 @@ class RegistryImage {
   // Returns the path of an OCI layout of the image, which lasts as long as this object. If its tag
   // has moved, that is the new image, and FormatProvenance changes.
   StatusOr<std::string> DownloadLayout();
+  // Returns the platform that selects the image in that layout, in place of `requested`. The layout
+  // lacks a variant that only the registry's index states.
+  std::string FetchLayoutPlatform(const std::string& requested) const;
 
  private:
   RegistryImage() = default;

@@ -43,7 +43,8 @@ bool IsExcludedFromProxy(const FetcherOptions& options) {
   return std::ranges::all_of(SplitText(urls, ','), [&](std::string_view text) {
     const StatusOr<Url> url = ParseUrl(text);
     return !url.ok() || std::ranges::any_of(SplitText(exclusions, ','), [&](std::string_view name) {
-      return name == "*" || IsInDomain(url->authority.host, name);
+      return name == "*" || IsInDomain(url->authority.host, name) ||
+             IsInNetwork(url->authority.host, std::string(name));
     });
   });
 }

@@ -119,6 +119,13 @@ HostIdentity ReadHostIdentity() {
   return host;
 }
 
+bool IsInNetwork(const std::string& host, const std::string& network) {
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  std::string address(is_ipv6 ? sizeof(in6_addr) : sizeof(in_addr), '\0');
+  return inet_pton(is_ipv6 ? AF_INET6 : AF_INET, host.c_str(), address.data()) == 1 &&
+         HasAddressIn({.addresses = {address}}, network).value_or(false);
+}
+
 bool IsInDomain(std::string_view host, std::string_view domain) {
   return NormalizeDomain(host).ends_with(NormalizeDomain(domain));
 }

@@ -26,6 +26,9 @@ HostIdentity ReadHostIdentity();
 // True if `host` is `domain` or is below it. Ignores case, and dots around either.
 bool IsInDomain(std::string_view host, std::string_view domain);
 
+// True if `host` is a numeric address within `network`, which is ADDRESS/BITS.
+bool IsInNetwork(const std::string& host, const std::string& network);
+
 // Returns the proxies of the first site in the JSON text `table` that matches `host`. Fails if any
 // site is malformed, so that the result of a mistake is the same on all machines.
 StatusOr<SiteProxies> SelectSiteProxies(std::string_view table, const HostIdentity& host);
