@@ -79,3 +79,7 @@ with 50 copies of one release, it downloaded 1.7 GB. Charging those would miss l
 A model that had written none of it read the upload filter, the checks before the commit lock, the ranking of origins, the copy from all replicas and the parallel rebuild, and found no fault in them.
 Six runs of a minute mixed large publishes, `cp`, `repack`, `gc --grace 0` on all servers and killed replicas with 52 purges. Every server ended with all confirmed paths, no damage and no purged content.
 In 60 random histories of publishes, hotfixes, rollbacks and `gc`, `expire` either refused or chose the entries that a model of their ages did.
+
+## Two purges and a crash, at 20 million files
+
+**Question,** written before the run. With 20 million distinct files, is a one-file publish confirmed within 2 s during two purges, a replica's crash and a takeover? The answer needs 16 idle cores.

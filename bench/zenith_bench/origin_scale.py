@@ -125,6 +125,14 @@ def measure_maintenance(teams: Teams, servers: OriginGroup) -> None:
     for step, command in commands.items():
         with teams.measure_step(step):
             run_checked(servers.build_command(*command))
+    purges = [servers.build_command("purge", f"team{team}/small/{teams.confirmed_names[team].pop()}",
+                                    "--timeout=1h") for team in (1, 2)]
+    with teams.measure_step("two purges"), concurrent.futures.ThreadPoolExecutor() as executor:
+        list(executor.map(run_checked, purges))
+    with teams.measure_step("replica killed"):
+        servers.kill_server(REPLICAS[0])
+        servers.start_server(REPLICAS[0])
+        servers.wait_for_voter(REPLICAS[0])
     with teams.measure_step("rolling restart"):
         for replica in REPLICAS:
             servers.group.stop_roles([replica])
