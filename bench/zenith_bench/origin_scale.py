@@ -125,8 +125,8 @@ def measure_maintenance(teams: Teams, servers: OriginGroup) -> None:
     for step, command in commands.items():
         with teams.measure_step(step):
             run_checked(servers.build_command(*command))
-    purges = [servers.build_command("purge", f"team{team}/small/{teams.confirmed_names[team].pop()}",
-                                    "--timeout=1h") for team in (1, 2)]
+    secrets = [f"team{team}/small/{teams.confirmed_names[team].pop()}" for team in (1, 2)]
+    purges = [servers.build_command("purge", path, "--timeout=1h") for path in secrets]
     with teams.measure_step("two purges"), concurrent.futures.ThreadPoolExecutor() as executor:
         list(executor.map(run_checked, purges))
     with teams.measure_step("replica killed"):
