@@ -61,10 +61,13 @@ after 256 later publishes, which five attempts did not reproduce.
 - An image with a 32-digit hexadecimal part in a URL, as Java's download links have, needs `--keep-setting`.
 - A takeover under review keeps the shorter of two manifest lifetimes, even a forged one.
 - The first removal after an origin's start reads every catalog of a large tree.
-- A redacted directory gives `EIO` if an outage begins before the mount has the list of a later purge.
 
 ## Seen, and left alone
 
+- A crash of the daemon loses its queued cache writes, while the kernel keeps those pages. A reload writes them first.
+- A tag that no job has used does not resolve offline without a prefetch. The only fix found makes every worker fetch the revision index at every publish.
+- A crash in an outage loses a root catalog that the cache could not store. Shared memory would have to hold every catalog since the disk failed.
+- By the code, a redacted catalog is found again after a reload in an outage only if the revision index of the adopted manifest is cached.
 - Eight jobs of 100,000 traced files get the daemon killed under 256 MiB. [Two attempts](mount-bounds.md#several-large-jobs-under-256-mib) did not end that.
 - While a release inherits its traces, `profile show` calls its predecessor's `EXACT`, `export` stores the provisional entries, and a proxy of 0.5.0 can report the predecessor's push as complete.
 - `zenith reload` and `zenith exec` wait for a frozen cache disk, and so does an unmount if the proxy fails too.

@@ -3,21 +3,27 @@
 import mmap
 import os
 import random
+import resource
 import subprocess
 
 import pytest
 
-from harness import run_zenith, wait_until
+from harness import ZENITH_BINARY, run_zenith, wait_until
 
 MIB = 1 << 20
 WATCHES = "zenith_mount_renewal_watches_total"
 
 
-@pytest.mark.parametrize("input_flag", ["fullblock", "direct"])
-def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(cluster, input_flag):
+@pytest.mark.parametrize("input_flag, is_repacked",
+                         [("fullblock", False), ("direct", False), ("fullblock", True)])
+def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(
+        cluster, input_flag, is_repacked):
     cluster.start_origin()
-    libraries = {f"lib/library{index}.so": random.randbytes(MIB // 2) for index in range(4)}
-    cluster.publish(libraries, "app")
+    size = 30_000 if is_repacked else MIB // 2  # A repack moves only what shares its blocks.
+    libraries = {f"lib/library{index}.so": random.randbytes(size) for index in range(4)}
+    unused = {f"{name}.{index}": random.randbytes(size)
+              for name in libraries if is_repacked for index in range(9)}
+    cluster.publish(libraries | unused, "app")
     for index in range(10):
         cluster.publish({"file": random.randbytes(5 * MIB)}, f"data{index}")
     mount = cluster.start_mount("--cache-size=32M", "--no-prefetch", "--timeout=5s")
@@ -25,6 +31,13 @@ def test_files_that_the_page_cache_serves_outlast_files_that_are_read_once(clust
     def check_libraries():
         assert {name: (mount.path / "app" / name).read_bytes() for name in libraries} == libraries
 
+    if is_repacked:
+        check_libraries()
+        lines = [f"0 {size} {size} {name}\n" for name in libraries]
+        cluster.publish({"job": "zenith-profile 1\n" + "".join(lines)}, "app/.zenith-profiles",
+                        "--no-start-packs")
+        cluster.run_publisher_command("repack", "app")
+        mount.wait_for_revision(cluster.origin.get_revision())
     for index in range(10):
         check_libraries()
         watch_count = mount.get_metric(WATCHES)
@@ -74,3 +87,28 @@ def test_the_reads_of_a_prefetch_cause_no_copies_that_would_evict_its_data(clust
                 wait_until(lambda count=watch_count: mount.get_metric(WATCHES) > count, "a round")
     assert mount.get_metric("zenith_mount_renewed_bytes_total") == 0
     assert mount.get_status()["cache"]["evicted_bytes"] == 0
+
+
+def test_proxy_restarts_with_more_segments_than_its_soft_descriptor_limit(cluster):
+    cluster.start_origin()
+    proxy = cluster.start_proxy()
+    proxy.stop()
+    for number in range(1, 101):
+        for suffix in ("data", "index"):
+            (proxy.directory / f"{number:010}.cache-{suffix}").touch()
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    command = ["prlimit", f"--nofile=64:{limits[1]}", ZENITH_BINARY, *proxy.arguments]
+    with subprocess.Popen(list(map(str, command))) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or is_serving(proxy))
+            assert process.poll() is None
+            assert len(list(proxy.directory.glob("*.cache-data"))) == 100
+        finally:
+            process.terminate()
+
+
+def is_serving(server):
+    try:
+        return bool(server.fetch("status"))
+    except OSError:
+        return False

@@ -1,8 +1,13 @@
 """What a worker has cached stays readable in an outage, whatever was published meanwhile."""
 
+import contextlib
+import functools
 import os
 import random
+import sys
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -130,3 +135,98 @@ def test_prefetch_caches_catalogs_without_file_content(cluster):
     mount.start()
     for name in list(links)[::97]:
         assert (mount.path / "app" / name).read_text() == "content"
+
+
+def test_read_of_an_old_tree_is_renewed_beside_hundreds_of_other_trees(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": ""}, "other")
+    mount = cluster.start_mount("--no-prefetch")
+    paths = [f"app{index}/package7/1.0/file" for index in range(12)]
+    with contextlib.ExitStack() as stack:
+        def hold_tree(number):
+            descriptor = os.open(mount.path / f".zenith/revisions/{number}/other", os.O_PATH)
+            stack.callback(os.close, descriptor)
+
+        copy_directory = functools.partial(cluster.run_publisher_command, "cp", "other")
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(copy_directory, (f"copy{index}" for index in range(400))))
+        for number in range(1, 401):
+            hold_tree(number)
+        old_paths = []
+        for index, path in enumerate(paths):
+            # The targets differ, so that no release has the catalogs of another.
+            links = {f"package7/1.0/link{number}": Path(f"{index}") for number in range(3000)}
+            files = {"package7/1.0/file": "7", **links}
+            revision = cluster.publish(files, f"app{index}")["revision"]
+            old_paths.append(mount.path / f".zenith/revisions/{revision}" / path)
+            publish_and_wait_for_adoption(cluster, mount, {"file.patch": ""},
+                                          os.path.dirname(path), "--overlay")
+        assert [path.read_text() for path in old_paths] == ["7"] * len(paths)
+        assert_files_become_readable_offline(cluster, mount, paths, "7" * len(paths))
+
+
+def test_file_that_is_read_from_a_copy_of_a_block_in_memory_is_cached(cluster):
+    generator = random.Random(1)
+    scripts = {f"script{index}": generator.randbytes(10_000) for index in range(30)}
+    tests = {f"tests/data{index}": generator.randbytes(10_000) for index in range(120)}
+    cluster.start_origin()
+    cluster.publish(scripts | tests, "app/v1")
+    mount = cluster.start_mount("--no-prefetch", "--timeout=2s")
+    assert (mount.path / "app/v1/script1").read_bytes() == scripts["script1"]
+    # The block then comes from the pack on the disk.
+    assert (mount.restart().path / "app/v1/script1").read_bytes() == scripts["script1"]
+    cluster.run_publisher_command("rm", "app/v1/tests")
+    cluster.run_publisher_command("repack", "app")
+    cluster.run_publisher_command("cp", "app/v1", "app/v2")
+    mount.wait_for_revision(cluster.origin.get_revision())
+    assert (mount.path / "app/v2/script1").read_bytes() == scripts["script1"]
+    cluster.origin.stop()
+    assert (mount.restart().path / "app/v2/script1").read_bytes() == scripts["script1"]
+
+
+@pytest.mark.parametrize("options", [[], ["--no-prefetch"]], ids=["preload", "no-preload"])
+def test_cached_page_does_not_wait_for_the_read_ahead_around_it(cluster, options):
+    content = random.Random(1).randbytes(16 << 20)
+    offsets = range(3 << 12, len(content), 1 << 20)
+    cluster.start_origin()
+    cluster.publish({"file": content}, "app", "--block-size=16KiB")
+    proxy = cluster.start_proxy()
+    mount = cluster.start_mount("--no-prefetch")
+    with open(mount.path / "app/file", "rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        expected = [os.pread(file.fileno(), 1, offset)[0] for offset in offsets]
+    for node in (mount, proxy, cluster.origin):
+        node.stop()
+    mount.arguments.remove("--no-prefetch")
+    mount.arguments += options
+    job = ("import mmap, sys; file = open(sys.argv[1]); "
+           "mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); "
+           f"print([mapping[offset] for offset in {offsets}])")
+    result = run_zenith("run", mount.start().path, "--", sys.executable, "-c", job,
+                        mount.path / "app/file", timeout=TIMEOUT_SECONDS)
+    assert result.stdout == f"{expected}\n"
+    assert mount.get_metric("zenith_client_read_misses_total") == 0
+
+
+def test_reload_loses_no_block_that_a_program_has_read(cluster):
+    generator = random.Random(1)
+    files = {str(index): generator.randbytes(8192) for index in range(2000)}
+    cluster.start_origin()
+    cluster.publish(files, "app", "--block-size=8KiB")
+    proxy = cluster.start_proxy()
+    mount = cluster.start_mount("--no-prefetch", "--timeout=5s")
+
+    def check_files(pause_seconds=0):
+        for name, content in files.items():
+            assert (mount.path / "app" / name).read_bytes() == content
+            time.sleep(pause_seconds)
+
+    with ThreadPoolExecutor(1) as executor:
+        reads = executor.submit(check_files, pause_seconds=0.001)
+        while not reads.done():
+            run_zenith("reload", mount.path)
+        reads.result()
+    for node in (mount, proxy, cluster.origin):
+        node.stop()
+    mount.start()
+    check_files()

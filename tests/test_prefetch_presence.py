@@ -118,3 +118,19 @@ def test_push_to_a_full_disk_fails_and_is_repeated(cluster):
         wait_until(is_complete, "the repeated push")
         assert json.loads(proxy.fetch("status"))["cache_used_bytes"] >= 4 * MIB
         proxy.stop()
+
+
+def test_prefetch_stores_the_blocks_of_its_revision_after_a_repack(cluster):
+    files = {f"lib/file{index}": random.randbytes(30_000) for index in range(200)}
+    cluster.start_origin()
+    cluster.publish(files, "app")
+    mount = cluster.start_mount("--no-prefetch")
+    run_zenith("prefetch", mount.path / "app")
+    lines = [f"0 30000 30000 {name}\n" for name in list(files)[::10]]
+    cluster.publish({"job": "zenith-profile 1\n" + "".join(lines)}, "app/.zenith-profiles",
+                    "--no-start-packs")
+    cluster.run_publisher_command("repack", "app")
+    mount.wait_for_revision(3)
+    for revision in (3, 2):  # The shared inodes then have the old revision.
+        assert read_files(mount.path / f".zenith/revisions/{revision}/app", files) == files
+    run_zenith("prefetch", mount.path / "app")

@@ -6,10 +6,11 @@ import re
 
 import pytest
 
-from harness import run_zenith, wait_until, write_tree
+from harness import find_free_port, run_zenith, wait_until, write_tree
 from harness.fault_relay import COMMIT_REQUEST_TYPE, FaultRelay
 from harness.repositories import check_directory
 from harness.stored_copies import list_copies
+from harness.third_party import run_squid
 from harness.transactions import (  # noqa: F401 (fixtures)
     create_work_parent, keep_work, mount_release, read_published, run_transaction)
 from test_purge import (
@@ -208,3 +209,47 @@ def test_redacted_directory_is_readable_in_an_outage_unless_it_has_changed(clust
         with pytest.raises(OSError) as error:
             (directory / "file2").stat()
         assert error.value.errno == errno.EIO
+
+
+def test_redacted_directory_is_readable_if_an_outage_precedes_the_next_purge_list(cluster, source):
+    def refuse_purge_list(path, status, body):
+        digest = re.search(r"(?m)^purge-list (\w+)", origin.fetch("manifest").decode())[1]
+        if digest == first_digest or digest[2:] not in path:
+            return status, body
+        refused_paths.append(path)
+        return 503, b""
+
+    origin = cluster.start_origin()
+    cluster.publish({"secret": "secret", "kept": "kept"}, "other")
+    revision = cluster.publish(source, "app")["revision"]
+    refused_paths = []
+    with FaultRelay(origin.port) as relay:
+        mount = cluster.start_mount("--no-prefetch", "--timeout=5s", sources=[relay])
+        directory = get_revision_path(mount, revision) / "app/data"
+        directory.parent.stat()
+        cluster.run_publisher_command("purge", "app/data/file0")
+        mount.wait_for_revision(origin.get_revision())
+        (directory / "file1").stat()
+        first_digest = re.search(r"(?m)^purge-list (\w+)", origin.fetch("manifest").decode())[1]
+        relay.rewrite = refuse_purge_list
+        cluster.run_publisher_command("purge", "other/secret")
+        wait_until(lambda: len(refused_paths) > 1
+                   or mount.get_status()["adopted_revision"] == origin.get_revision())
+        relay.is_cut = True
+        assert os.getxattr(directory / "file2", NAME) == TOKENS[2]
+        relay.rewrite = lambda _, status, body: (status, body)
+        relay.is_cut = False
+        mount.wait_for_revision(origin.get_revision())
+
+
+def test_mount_behind_squid_reads_a_catalog_before_it_has_adopted_its_purge(
+        cluster, source, tmp_path):
+    origin = cluster.start_origin()
+    revision = cluster.publish(source, "app")["revision"]
+    port = find_free_port()
+    with run_squid([origin.port], tmp_path, port):
+        mount = cluster.start_mount("--no-prefetch", proxies=[f"http://127.0.0.1:{port}"])
+        directory = get_revision_path(mount, revision) / "app/data"
+        directory.parent.stat()
+        cluster.run_publisher_command("purge", "app/data/file0")
+        assert (directory / "file2").read_text() == "content 2"

@@ -94,6 +94,22 @@ def test_mounts_stay_within_one_limit_while_one_is_stopped_and_one_crashes(
     wait_until(lambda: count_cached_bytes(cache_directory) <= 8 * MIB)
 
 
+def test_reload_beside_a_mount_without_a_daemon_evicts_nothing(clusters, cache_directory):
+    clusters[0].publish({"file": generate_content("large", 16 * MIB)}, "app")
+    large = start_mount(clusters[0], cache_directory, "--cache-size=1G")
+    small = start_mount(clusters[1], cache_directory, "--cache-size=2M")
+    run_zenith("prefetch", large.path / "app")
+    daemon_pid = large.get_status()["worker_pid"]
+    os.kill(large.process.pid, signal.SIGSTOP)  # The supervisor then starts no other daemon.
+    try:
+        os.kill(daemon_pid, signal.SIGKILL)
+        run_zenith("reload", small.path)
+        wait_for_cache_check(small)
+    finally:
+        os.kill(large.process.pid, signal.SIGCONT)
+    assert count_cached_bytes(cache_directory) > 16 * MIB
+
+
 def test_each_repository_keeps_its_own_revision_and_tag_for_an_outage(clusters, cache_directory):
     mounts = []
     for index, cluster in enumerate(clusters):

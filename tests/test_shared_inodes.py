@@ -32,12 +32,12 @@ def count_read_misses(mount):
     return sum_metric(metrics, "zenith_client_read_misses_total")
 
 
-def publish_repacked_release(cluster):
-    """Moves the traced files to other blocks, in revision 3."""
+def publish_repacked_release(cluster, path="app"):
+    """Moves the traced files to other blocks, in the second of two new revisions."""
     lines = [f"0 {FILE_BYTES} {FILE_BYTES} {name}\n" for name in TRACED_NAMES]
     profile = "zenith-profile 1\n" + "".join(lines)
-    cluster.publish({"job": profile}, "app/.zenith-profiles", "--no-start-packs")
-    cluster.run_publisher_command("repack", "app")
+    cluster.publish({"job": profile}, f"{path}/.zenith-profiles", "--no-start-packs")
+    cluster.run_publisher_command("repack", path)
 
 
 def repack_release(cluster, mount):
@@ -133,6 +133,27 @@ def test_cached_file_is_readable_offline_256_revisions_after_a_repack(cluster):
     for number in (257, 258):  # These take the slots of revisions 1 and 2 in the revision log.
         add_tag(f"tag{number}", 1)
         mount.wait_for_revision(number)
+    cluster.origin.stop()
+    check_traced_files(mount.restart().path)
+
+
+def test_cached_file_is_readable_offline_after_hundreds_of_moves_of_other_files(cluster):
+    cluster.start_origin()
+    cluster.publish(CONTENTS, "app")
+    mount = cluster.start_mount("--no-prefetch", "--timeout=2s")
+    check_traced_files(mount.path)
+    publish_repacked_release(cluster)
+    mount.wait_for_revision(3)
+    contents = {name: content[::-1] for name, content in CONTENTS.items()}
+    cluster.publish(contents, "other", "--no-deltas", "--no-start-packs")
+    publish_repacked_release(cluster, "other")
+    path = f"other/{TRACED_NAMES[0]}"
+    for index in range(260):  # Each iteration moves `path` to the other of two cached blocks.
+        for arguments in ([path, f"copy{index}"],  # No root repeats.
+                          ["other", "other", "--force", "--revision", (4, 6)[index % 2]]):
+            cluster.run_publisher_command("cp", *arguments)
+            run_zenith("switch", mount.path)
+        assert (mount.path / f"copy{index}").read_bytes() == contents[TRACED_NAMES[0]]
     cluster.origin.stop()
     check_traced_files(mount.restart().path)
 

@@ -66,6 +66,21 @@ def test_every_tag_resolves_offline_after_a_prefetch(cluster, has_later_publish)
         mount.restart()
 
 
+def test_records_of_the_least_recently_used_tags_are_removed(cluster):
+    cluster.start_origin()
+    publish_tagged(cluster, "content")
+    mount = cluster.start_mount("--cache-size=8M", "--tag=stable")
+    followed_files = list(mount.cache_directory.glob("**/tags/*/1"))
+    assert len(followed_files) == 1
+    for index in range(100):
+        cluster.run_publisher_command("tag", f"nightly{index}", 1)
+        assert run_tagged_job(mount, f"nightly{index}").stdout == "content"
+    assert len(list(followed_files[0].parents[1].iterdir())) <= 64
+    assert followed_files[0].exists()
+    cluster.origin.stop()
+    assert run_tagged_job(mount.restart(), "nightly70").stdout == "content"
+
+
 def test_adopted_revision_resolves_offline_after_a_later_publish(cluster):
     cluster.start_origin()
     revision = cluster.publish({"file": "cached"}, "app")["revision"]

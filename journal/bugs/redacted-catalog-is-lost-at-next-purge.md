@@ -9,9 +9,9 @@
 **Fix.** A mount whose purge list changes fetches the new one, which only a poll did before. If it then cannot load the redacted catalog, it uses the cached listing of an earlier
 list, provided that the new list still withdraws the catalog, and that no later purge has removed one of its files. Without those conditions, a file that was published again would lack its attributes.
 
-An outage that begins before the new list has arrived still gives `EIO`, since nothing then shows whether the catalog was published again.
+Without the new list, nothing shows whether the catalog was published again. So a mount that has used a redacted catalog adopts a manifest only with its list, as with its
+root catalog, unless the sources deny that list. Other mounts do not wait.
 
 **Cost.** One request for each mount and each change of an existing purge list, in format 2.
 
-**Test.** `test_redacted_directory_is_readable_in_an_outage_unless_it_has_changed`, which waits for the list.
-`test_redacted_directory_is_readable_in_an_outage_that_precedes_the_purge_list` does not, and is expected to fail.
+**Test.** `test_redacted_directory_is_readable_in_an_outage_unless_it_has_changed`, `test_redacted_directory_is_readable_if_an_outage_precedes_the_next_purge_list`.

@@ -120,6 +120,8 @@ bool UsesPrimaryProxy(Fetcher& fetcher) {
 
 Status WarmMount(CacheWarmer& warmer, const WarmingTarget& target, const std::string& mount_point) {
   ZENITH_ASSIGN_OR_RETURN(nlohmann::json before, FetchMountStatus(mount_point));
+  // Reads name no revision. A daemon up to 0.5.0 lacks this command, and the check that needs it.
+  SendControlRequest(mount_point, {{"command", "begin_warming"}}).IgnoreError();
   ZENITH_RETURN_IF_ERROR(warmer.WarmMount(target, mount_point));
   if (!target.only_profiles)
     ZENITH_RETURN_IF_ERROR(

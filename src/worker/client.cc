@@ -169,6 +169,7 @@ class ClientImpl final : public Client {
       return !disk_->Contains(entry);
     });
   }
+  void FinishCacheWrites(Duration timeout) override { blocks_.FinishWrites(timeout); }
   Status SyncCache() override { return disk_->SyncAllEntries(); }
   Duration GetFetchTimeout() const override { return options_.fetch.timeout; }
   Duration GetPinnedRetryTime() const override {

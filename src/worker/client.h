@@ -133,6 +133,9 @@ class Client {
                                              bool /*renews*/) {
     return UnimplementedError("this client has no disk cache");
   }
+  // Call only before this process is killed. Waits up to `timeout` until the disk cache has all
+  // that reads have returned. Reads that need a fetch never end afterwards.
+  virtual void FinishCacheWrites(Duration /*timeout*/) {}
   // Makes all that the disk cache holds durable. Blocks.
   virtual Status SyncCache() { return OkStatus(); }
 

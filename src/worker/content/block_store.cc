@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/buffer_pool.h"
 #include "worker/content/memory_budget.h"
 
@@ -234,6 +235,10 @@ void BlockStore::StartFetch(const TransferPtr& transfer) {
 
 void BlockStore::HandleFetchResult(const TransferPtr& transfer,
                                    const StatusOr<FetchedBytes>& fetched) {
+  // A reader may get the blocks before they are queued for the disk.
+  ++running_handler_count_;
+  const absl::Cleanup end_handler = [this] { --running_handler_count_; };
+  if (discards_fetches_) return;
   if (!fetched.ok()) {
     MutexLock lock(mutex_);
     transfer->is_fetching = false;
@@ -322,6 +327,12 @@ StatusOr<bool> BlockStore::TryStoreBlocks(std::span<const BlockRef> blocks, Load
     return unstored_blocks.empty() || writer_.TryQueueRequiredBlocks(unstored_blocks);
   Load(std::move(missing_blocks), loads);
   return MakePendingError();
+}
+
+void BlockStore::FinishWrites(Duration timeout) {
+  discards_fetches_ = true;
+  PollUntil([this] { return running_handler_count_ == 0 && writer_.GetQueuedBytes() == 0; },
+            timeout, std::chrono::milliseconds(1));
 }
 
 void BlockStore::Stop() {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <functional>
 #include <span>
 #include <vector>
@@ -57,7 +58,8 @@ class BlockStore {
   // Implements Client::TryStoreBlocks. Returns a pending error while `loads` waits.
   StatusOr<bool> TryStoreBlocks(std::span<const BlockRef> blocks, LoadContext& loads);
 
-  // The only method that blocks. See CacheWriter.
+  // The only methods that block. See CacheWriter and Client::FinishCacheWrites.
+  void FinishWrites(Duration timeout);
   Status SyncWrites() { return writer_.SyncWrites(); }
 
   // Call after Fetcher::Stop. Waits for the running callbacks; later ones run inside Load.
@@ -110,6 +112,9 @@ class BlockStore {
   CacheWriter& writer_;
   ErrorLog& errors_;
   const Duration disk_timeout_;
+
+  std::atomic<bool> discards_fetches_ = false;  // After FinishWrites.
+  std::atomic<int> running_handler_count_ = 0;  // Of HandleFetchResult.
 
   mutable Mutex mutex_;
   MemoryWindow window_ ABSL_GUARDED_BY(mutex_);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/purge_list.h"
+
 namespace zenith {
 namespace {
 
@@ -107,10 +109,34 @@ StatusOr<ListingPtr> CatalogStore::RelocateCatalog(const ObjectRef& catalog, con
                                                    LoadContext& loads) {
   if (relocator_ == nullptr || IsPending(error)) return error;
   if (auto listing = FindRelocatedCatalog(catalog, error); listing.ok()) return listing;
+  // A purge that this worker has yet to adopt may have deleted it. `error` is never kNotFound then.
+  if (const auto outcome = loads.FindOutcome(MakeWholeObjectBlock(catalog));
+      outcome && !outcome->ok() && relocator_->IsRefreshPending(loads))
+    return MakePendingError();
   const TreeReader reader(
       [this, &loads](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); },
       cache_);
-  return relocator_->RelocateCatalog(reader, catalog, error, loads);
+  StatusOr<ListingPtr> listing = relocator_->RelocateCatalog(reader, catalog, error, loads);
+  const MutexLock lock(mutex_);
+  if (listing.ok()) redacted_catalogs_.insert(catalog.hash);
+  return listing;
+}
+
+Status CatalogStore::LoadPurgeList(const Manifest& manifest) {
+  StartLoad(manifest.purge_list, FetchPriority::kSpeculative);
+  MutexLock lock(mutex_);
+  const std::set<Hash> catalogs = redacted_catalogs_;
+  lock.unlock();
+  if (catalogs.empty()) return OkStatus();
+  return RunSynchronously(FetchPriority::kDemand, [&](LoadContext& loads) {
+    const TreeReader reader(
+        [&](const ObjectRef& object) { return CopyBytes(LoadObject(object, loads)); }, cache_);
+    Status status = ListPurgedContentIds(reader, manifest, 0).status();
+    for (const Hash& catalog : catalogs)
+      status.Update(IsPackPurged(reader, manifest, catalog).status());
+    // A list that the sources have lost must not stop the adoption.
+    return IsPending(status) || loads.HasTransientFailure() ? status : OkStatus();
+  });
 }
 
 // A store keeps purged packs until it is pruned, and may lack the replacements of those that only

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "catalog/tree_reader.h"
@@ -33,6 +34,11 @@ class CatalogStore {
   bool HasCachedContent(const Entry& entry) const;
   // True if `pack` is purged, and until its part of the purge list is loaded. Never waits.
   bool MayBePurged(const Hash& pack) const;
+
+  // In an outage, only the purge list of the adopted manifest shows that a redacted catalog is
+  // still valid. If this store has used one, loads that list of `manifest`, and fails if no source
+  // answers. Otherwise only starts the load. Blocks.
+  Status LoadPurgeList(const Manifest& manifest);
 
   // Returns a reader that returns pending errors and relocated extents. It must not outlive
   // `loads`.
@@ -71,6 +77,9 @@ class CatalogStore {
   ThreadPool& pool_;
   ExtentRelocator* const relocator_;
   const ExportReader* const store_;
+  Mutex mutex_;
+  // The withdrawn catalogs whose copies were used. A purge list has named each.
+  std::set<Hash> redacted_catalogs_ ABSL_GUARDED_BY(mutex_);
   const TreeReader blocking_reader_;
   const TreeReader local_reader_;
   const TreeReader memory_reader_;

@@ -129,6 +129,10 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   const std::string name = GetStringField(command, "command");
   if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
+  if (name == "begin_warming") {
+    context_.warmed_revisions().Insert(caller.uid, node.revision, /*cost=*/1);
+    return nlohmann::json::object();
+  }
   if (name == "store_metadata") {
     ZENITH_ASSIGN_OR_RETURN(
         const TreePath path,

@@ -1,6 +1,7 @@
 #include "worker/daemon/daemon_process.h"
 
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -15,8 +16,11 @@
 namespace zenith {
 namespace {
 
-// The supervisor has blocked this signal, and the daemon inherits its mask.
+// The supervisor has blocked these signals, and the daemon inherits its mask.
 constexpr int kUnmountSignal = SIGUSR2;
+constexpr int kExitSignal = SIGUSR1;
+// Reads of uncached data wait for this long, at most, in a reload with a slow cache disk.
+constexpr std::chrono::seconds kFinalWriteTimeout{2};
 
 }  // namespace
 
@@ -37,16 +41,24 @@ DaemonProcess::DaemonProcess(Handover handover, SharedState* state, pid_t superv
   UnblockSignals({SIGTERM});
 }
 
-void DaemonProcess::WaitForUnmount(const std::function<void()>& run_maintenance) const {
+void DaemonProcess::WaitForUnmount(const std::function<void()>& run_maintenance,
+                                   const std::function<void(Duration)>& finish_writes) const {
   run_maintenance();
   std::atomic_ref(state_.has_started).store(true);
   CallBroker({BrokerOperation::kReportReady}).IgnoreError();
-  const sigset_t signals = MakeSignalSet({kUnmountSignal});
+  const sigset_t signals = MakeSignalSet({kUnmountSignal, kExitSignal});
   const timespec maintenance_interval = {.tv_sec = 1, .tv_nsec = 0};
-  // A scheduler may send this signal to all processes of a job, which include its own mount's.
-  for (siginfo_t information = {};
-       sigtimedwait(&signals, &information, &maintenance_interval) != kUnmountSignal ||
-       (information.si_pid != getpid() && information.si_pid != supervisor_pid_);) {
+  while (true) {
+    siginfo_t information = {};
+    const int signal_number = sigtimedwait(&signals, &information, &maintenance_interval);
+    // A scheduler may send these signals to all processes of a job, which include its own mount's.
+    const bool is_from_mount =
+        information.si_pid == getpid() || information.si_pid == supervisor_pid_;
+    if (signal_number == kUnmountSignal && is_from_mount) return;
+    if (signal_number == kExitSignal && is_from_mount) {
+      finish_writes(kFinalWriteTimeout);
+      kill(getpid(), SIGKILL);  // The next daemon answers the requests in the journal.
+    }
     CheckBrokerConnection();
     run_maintenance();
   }
@@ -72,6 +84,16 @@ void DaemonProcess::RecordStartError(const Status& status) const {
 }
 
 void DaemonProcess::ReportUnmount(pid_t daemon_pid) { kill(daemon_pid, kUnmountSignal); }
+
+void DaemonProcess::RequestExit(pid_t daemon_pid) {
+  const auto has_exited = [daemon_pid] {
+    siginfo_t event = {};
+    return waitid(P_PID, daemon_pid, &event, WEXITED | WNOHANG | WNOWAIT) != 0 || event.si_pid != 0;
+  };
+  if (has_exited()) return;  // Or it is not a child.
+  kill(daemon_pid, kExitSignal);
+  PollUntil(has_exited, kFinalWriteTimeout + std::chrono::seconds(1), std::chrono::milliseconds(1));
+}
 
 Status DaemonProcess::RequestReload(const std::vector<std::string>& arguments) {
   std::string packet;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string>
 
+#include "base/clock.h"
 #include "worker/daemon/handover.h"
 #include "worker/daemon/shared_state.h"
 
@@ -30,8 +31,10 @@ class DaemonProcess {
   bool is_crash_looping() const { return is_crash_looping_; }
 
   // Tells the supervisor, through the broker, that the mount is usable. Calls `run_maintenance`
-  // first, and every second until ReportUnmount.
-  void WaitForUnmount(const std::function<void()>& run_maintenance) const;
+  // first, and every second until ReportUnmount. After RequestExit, it calls `finish_writes` with a
+  // timeout, and kills this process.
+  void WaitForUnmount(const std::function<void()>& run_maintenance,
+                      const std::function<void(Duration)>& finish_writes) const;
 
   // Repeats `try_start`, which starts a thread or process, until it returns true. After a failure
   // it calls FailFirstStart. For the daemon and its broker.
@@ -44,6 +47,9 @@ class DaemonProcess {
 
   // Thread-safe.
   static void ReportUnmount(pid_t daemon_pid);
+  // Asks the caller's child `daemon_pid` to finish its cache writes and exit, and waits a few
+  // seconds for that. Versions up to 0.5.0 ignore it, and keep serving.
+  static void RequestExit(pid_t daemon_pid);
   // Asks the supervisor, through the broker, to execute the installed program and replace this
   // daemon. Empty `arguments` keep the command line. Thread-safe.
   static Status RequestReload(const std::vector<std::string>& arguments);

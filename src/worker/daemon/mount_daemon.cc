@@ -205,11 +205,13 @@ Status RunDaemon(MountOptions options, const Identity& identity, const DaemonPro
                                                [&] { return server.IsReusable(); });
   LogInfo("serving revision {} on {}", server.table().GetLiveRevision().number,
           Quote(process.mount_point()));
-  process.WaitForUnmount([&] {
+  const auto run_maintenance = [&] {
     server.RunMaintenance();
     health.CheckHealth().IgnoreError();  // For the metric.
     TrimLargeHeap();
-  });
+  };
+  process.WaitForUnmount(run_maintenance,
+                         std::bind_front(&Client::FinishCacheWrites, client.get()));
   health.SetCheck(nullptr);
   LogInfo("{} is unmounted", Quote(process.mount_point()));
   return OkStatus();

@@ -64,6 +64,7 @@ void Supervisor::BlockSignals() {
 
 Status Supervisor::Run() {
   prctl(PR_SET_NAME, "zenith");
+  if (handover_.daemon_pid != 0) DaemonProcess::RequestExit(handover_.daemon_pid);
   KillDaemon();
   Status status = StartDaemon();
   const sigset_t signals = MakeSignalSet({SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGUSR1});

@@ -210,12 +210,11 @@ Status RevisionTracker::CacheAndInstall(VerifiedManifest candidate) {
   const std::string context = fmt::format("cannot adopt revision {}", candidate.manifest.revision);
   ZENITH_RETURN_IF_ERROR(
       AddContext(catalogs_.WaitForObject(candidate.manifest.root).status(), context));
-  // In an outage, only the new purge list shows that a cached redacted catalog is still valid.
   if (const auto current = GetManifest();
       current && current->manifest.purge_list.size > 0 && candidate.manifest.format_version >= 2 &&
       candidate.manifest.purge_list.size > 0 &&
       candidate.manifest.purge_list != current->manifest.purge_list) {
-    catalogs_.StartLoad(candidate.manifest.purge_list, FetchPriority::kSpeculative);
+    ZENITH_RETURN_IF_ERROR(AddContext(catalogs_.LoadPurgeList(candidate.manifest), context));
   }
   if (const auto current = GetManifest(); current && options_.tag.empty())
     catalog_renewer_.RenewCatalogs(current->manifest.root, candidate.manifest.root);

@@ -89,6 +89,11 @@ void ReadReservedFile(MountContext& context, const Request& request, const Acces
   }
 }
 
+bool IsWarmingRead(const Request& request) {
+  return (request.GetArgument<fuse_read_in>().flags & kCacheWarmingOpenFlags) ==
+         kCacheWarmingOpenFlags;
+}
+
 bool ShouldRefuseRead(MountContext& context, const Request& request, const Access& read) {
   AccessObserver* observer = context.client().GetAccessObserver();
   return observer != nullptr && IsReadAhead(request.GetArgument<fuse_read_in>()) &&
@@ -115,9 +120,7 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
   }
   // `zenith prefetch` reads with O_DIRECT, and relies on the disk cache afterwards.
   if (read.is_direct) {
-    if ((request.GetArgument<fuse_read_in>().flags & kCacheWarmingOpenFlags) ==
-        kCacheWarmingOpenFlags)
-      ++context.warming_read_count();
+    if (IsWarmingRead(request)) ++context.warming_read_count();
     ZENITH_ASSIGN_OR_RETURN(const bool is_stored,
                             context.client().TryStoreBlocks(read, call.loads()));
     if (!is_stored) return call.DelayNextAttempt(vfs_tuning::kCacheWriteRetryDelay);
@@ -251,6 +254,14 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
     ReadReservedFile(context, request, read);
     return OkStatus();
   };
+  // `zenith prefetch` checks for the blocks of its own revision, whichever others are cached.
+  if (const std::optional<Revision> warmed =
+          IsWarmingRead(request) ? context.warmed_revisions().Find(request.header().uid)
+                                 : std::nullopt) {
+    const StatusOr<EntryPtr> file = FindFileEntry(context, node, *warmed, call.reader());
+    const Status status = file.ok() ? read_file(*file, *warmed) : file.status();
+    if (status.ok() || IsPending(status)) return status;
+  }
   return UseFileEntry(context, node, call, read_file, check_cache);
 }
 
