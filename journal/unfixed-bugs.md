@@ -49,6 +49,7 @@ after 256 later publishes, which five attempts did not reproduce.
 
 | Bug | State |
 |---|---|
+| A proxy at its task limit resolves no name | Each lookup takes a new thread, since it cannot be cancelled. A thread reserved in every process was not built. |
 | Misses on a slow WAN take all connections of a proxy | [Ending them would fail their reads](bugs/long-polls-block-all-reads.md#still-open). |
 
 ## Regressions that were kept

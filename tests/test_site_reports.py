@@ -7,6 +7,7 @@ import re
 import signal
 import struct
 import subprocess
+import threading
 
 import pytest
 
@@ -424,6 +425,26 @@ def test_each_repository_of_a_proxy_gets_only_its_own_reports(cluster, tmp_path)
             (mount.path / "app" / version / "bin/tool").read_text()
         wait_for_unused(cluster, ["/app/v2"])
         wait_for_unused(other, ["/app/v1"])
+
+
+def test_stalled_reports_of_one_repository_do_not_delay_those_of_another(cluster, tmp_path):
+    def hold_report(path, status, body):
+        if path == "/sites":
+            test_ended.wait()
+        return status, body
+
+    test_ended = threading.Event()
+    with contextlib.ExitStack() as stack:
+        other = stack.enter_context(contextlib.closing(Cluster(tmp_path / "other")))
+        stalled, working = [stack.enter_context(FaultRelay(repository.start_origin().port))
+                            for repository in (cluster, other)]
+        stack.callback(test_ended.set)
+        stalled.rewrite = hold_report
+        start_site(cluster, "site", allowed=[stalled.url, working.url])
+        wait_until(lambda: "/sites" in stalled.paths, "the stalled report")
+        working.paths.clear()
+        wait_until(lambda: working.paths.count("/sites") >= stalled.paths.count("/sites") + 5,
+                   "the reports of the other repository")
 
 
 def test_bad_input_is_refused(cluster):

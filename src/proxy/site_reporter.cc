@@ -94,6 +94,7 @@ void SiteReporter::Start(Sources sources) {
 void SiteReporter::Stop() {
   if (!thread_.joinable()) return;
   thread_ = {};
+  report_pool_.WaitUntilIdle();
   pool_.WaitUntilIdle();
   SaveState();
 }
@@ -240,15 +241,28 @@ void SiteReporter::RunReports(const std::stop_token& stop_token) {
     lock.unlock();
     MergeLaggingUpstreams();
     lock.lock();
-    const std::list<RepositoryPtr> repositories = repositories_;
-    const bool has_changed = std::ranges::any_of(repositories, [](const RepositoryPtr& item) {
-      return item->saved_change_count != item->activity.usage_change_count();
-    });
+    bool has_changed = false;
+    for (const RepositoryPtr& repository : repositories_) {
+      has_changed |= repository->saved_change_count != repository->activity.usage_change_count();
+      repository->is_report_due = true;
+      if (!std::exchange(repository->has_report_task, true))
+        report_pool_.Submit([=, this] { SendDueReports(repository, stop_token); });
+    }
     lock.unlock();
-    for (const RepositoryPtr& repository : repositories) SendReport(*repository, stop_token);
     if (GetMonotonicTime() - save_time_ >= (has_changed ? kMinSaveInterval : kMaxSaveInterval))
       SaveState();
   }
+}
+
+void SiteReporter::SendDueReports(const RepositoryPtr& repository,
+                                  const std::stop_token& stop_token) {
+  MutexLock lock(mutex_);
+  while (std::exchange(repository->is_report_due, false)) {
+    lock.unlock();
+    SendReport(*repository, stop_token);
+    lock.lock();
+  }
+  repository->has_report_task = false;
 }
 
 void SiteReporter::SendReport(Repository& repository, const std::stop_token& stop_token) {
@@ -295,6 +309,7 @@ void SiteReporter::SendReport(Repository& repository, const std::stop_token& sto
   lock.lock();
   repository.activity.FinishReport(report, record_id);
   is_report_needed_ |= repository.activity.HasBacklog();
+  report_needed_.notify_one();
   if (record_id || stop_token.stop_requested()) error.clear();
   if (std::exchange(repository.last_error, error).empty() && !error.empty())
     LogWarning("cannot report this site for {}: {}", Quote(repository.name), error);

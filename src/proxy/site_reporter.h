@@ -48,6 +48,8 @@ class SiteReporter {
     SiteActivity activity;
     std::string last_error;
     uint64_t saved_change_count = 0;
+    bool is_report_due = false;
+    bool has_report_task = false;  // In `report_pool_`.
   };
   using RepositoryPtr = std::shared_ptr<Repository>;  // mutex_ guards the object.
 
@@ -59,6 +61,7 @@ class SiteReporter {
   void MergeLaggingUpstreams();
   HttpResponse AcceptWorkerReport(const std::string& upstream_url, const HttpRequest& request);
   void RunReports(const std::stop_token& stop_token);
+  void SendDueReports(const RepositoryPtr& repository, const std::stop_token& stop_token);
   void SendReport(Repository& repository, const std::stop_token& stop_token);
   void LoadState();
   void SaveState();
@@ -78,6 +81,8 @@ class SiteReporter {
   std::list<RepositoryPtr> repositories_ ABSL_GUARDED_BY(mutex_);
   BackgroundWriter state_writer_{"the uses at this site"};
   ThreadPool pool_{"worker-reports", 1, 256};
+  // So that stalled upstreams delay no other repository. Has at most one task per repository.
+  ThreadPool report_pool_{"site-reports", 16, SIZE_MAX};
   std::jthread thread_;
 };
 

@@ -1,6 +1,7 @@
 """The open bugs of site caches, failover and prefetching."""
 
 import contextlib
+import http.client
 import http.server
 import socket
 import subprocess
@@ -8,13 +9,14 @@ import threading
 import time
 import types
 
-from harness import find_free_port, wait_until
+from harness import find_free_port, run_zenith, wait_until
 from harness.repositories import find_largest_object
 from harness.third_party import run_nginx
 from history.conftest import start_relay  # noqa: F401
 from history.test_freshness import short_lifetime_cluster  # noqa: F401
 from test_nginx_lock import run_nginx_route
 from test_purge_at_sites import CONTENT
+from test_task_limits import restart_in_cgroup
 
 
 def test_short_lifetime_bounds_the_adoption_while_replicas_stall(
@@ -92,3 +94,20 @@ def test_misses_on_a_slow_wan_leave_a_connection_for_hits(cluster):
             for _ in range(connection_count):
                 send_request(f"{slow_url}/objects/00/{'0' * 62}", "Connection: Zenith-Progress\r\n")
             read_cached_object()
+
+
+def test_proxy_at_its_task_limit_resolves_the_name_of_a_new_replica(cluster, tmp_path):
+    def fetch_status(url):
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.port)) as connection:
+            connection.request("GET", f"{url}/manifest")
+            return connection.getresponse().status
+
+    origin = cluster.start_origin()
+    proxy = cluster.start_proxy("--trust", cluster.trust_key)
+    with restart_in_cgroup(proxy, tmp_path) as task_limit:
+        task_limit.write_text("0")
+        named_url = f"http://localhost:{origin.port}"
+        run_zenith("replicas", "change", origin.url, "--add", named_url,
+                   "--key", cluster.trust_key.with_suffix(".key"))
+        wait_until(lambda: fetch_status(named_url) != 403, "the new list of replicas")
+        assert fetch_status(named_url) == 200
