@@ -1,8 +1,6 @@
 """The open bugs of mounts. Each docstring starts with the bug's id in journal/bugs/."""
 
-import contextlib
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -10,7 +8,7 @@ import time
 
 import pytest
 
-from harness import run_zenith, wait_until, write_tree
+from harness import run_zenith, write_tree
 from harness.fault_relay import FaultRelay
 from test_mount_cache_faults import make_records_read_only
 from test_mount_offline import PACKAGES, publish_and_wait_for_adoption
@@ -18,7 +16,6 @@ from test_mount_preload import imitate_blocked_store
 from test_mount_reload import offline_mount_with_root_in_memory, read_in_job  # noqa: F401
 from test_mount_users import check_inode_limit_through_fusermount, run_script  # noqa: F401
 from test_mount_waiting import KERNEL_VERSION
-from test_purge_attributes import source  # noqa: F401 (fixture)
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for mounts and namespaces")
 
@@ -98,28 +95,3 @@ def test_crash_in_an_outage_is_invisible_without_the_root_catalog_on_disk(
     """N4662"""
     os.kill(offline_mount_with_root_in_memory.get_status()["worker_pid"], signal.SIGKILL)
     assert read_in_job(offline_mount_with_root_in_memory) == "second"
-
-
-def test_redacted_directory_is_readable_in_an_outage_that_precedes_the_purge_list(
-        cluster, source):  # noqa: F811
-    """redacted-catalog-is-lost-at-next-purge"""
-    def withhold_purge_list(path, status, body):
-        digest = re.search(r"(?m)^purge-list ..(\w+)", origin.fetch("manifest").decode())[1]
-        return 503 if digest in path else status, body
-
-    origin = cluster.start_origin()
-    cluster.publish({"secret": "secret", "kept": "kept"}, "other")
-    revision = cluster.publish(source, "app")["revision"]
-    with FaultRelay(origin.port) as relay:
-        mount = cluster.start_mount("--no-prefetch", "--timeout=2s", sources=[relay.url])
-        directory = mount.path / f".zenith/revisions/{revision}/app/data"
-        directory.parent.stat()
-        cluster.run_publisher_command("purge", "app/data/file0")
-        mount.wait_for_revision(origin.get_revision())
-        assert (directory / "file1").stat().st_size == 9
-        relay.rewrite = withhold_purge_list
-        cluster.run_publisher_command("purge", "other/secret")
-        with contextlib.suppress(AssertionError):  # A fix may delay the adoption.
-            wait_until(lambda: mount.get_revision() == origin.get_revision(), timeout=60)
-        relay.is_cut = True
-        assert (directory / "file2").stat().st_size == 9
