@@ -13,6 +13,13 @@ namespace {
 
 constexpr int kMaxBundleRequestCount = 16;
 
+// Unlike StoreWriter::Find, this does not keep `object` from being pruned.
+StatusOr<std::string> ReadStoredObject(StoreWriter& store, const ObjectRef& object) {
+  ZENITH_ASSIGN_OR_RETURN(std::string bytes, store.ReadRange(object, 0, object.size));
+  ZENITH_RETURN_IF_ERROR(VerifyObject(object, bytes));
+  return bytes;
+}
+
 // A mount of the store must be able to adopt the new manifest after the old one.
 Status CheckSuccession(const ExportSource& source, StoreWriter& writer,
                        const ExportOptions& options) {
@@ -35,13 +42,9 @@ Status CheckSuccession(const ExportSource& source, StoreWriter& writer,
   }
   if (!lists.empty()) return OkStatus();
   // The origin may have lost an unconfirmed key change that the store has.
-  const auto load_stored_list = [&](const ObjectRef& list) -> StatusOr<std::string> {
-    ZENITH_ASSIGN_OR_RETURN(std::string bytes, writer.ReadRange(list, 0, list.size));
-    ZENITH_RETURN_IF_ERROR(VerifyObject(list, bytes));
-    return bytes;
-  };
   const StatusOr<VerifiedManifest> stored =
-      VerifyManifest(previous.manifest, options.trusted_root, nullptr, load_stored_list);
+      VerifyManifest(previous.manifest, options.trusted_root, nullptr,
+                     std::bind_front(ReadStoredObject, std::ref(writer)));
   if (!stored.ok() || manifest.repository_name != old_manifest.repository_name) {
     return FailedPreconditionError("{} is a store of another repository, {}", Quote(store),
                                    Quote(old_manifest.repository_name));
@@ -52,8 +55,7 @@ Status CheckSuccession(const ExportSource& source, StoreWriter& writer,
   if (next.ok() && CompareManifests(*next, *stored) == ManifestOrder::kNewer) return OkStatus();
   return FailedPreconditionError(
       "the mounts of {} cannot adopt revision {} after revision {}, whose key list it lacks: {}; "
-      "if "
-      "the origin has lost that key change, repeat it",
+      "if the origin has lost that key change, repeat it",
       Quote(store), manifest.revision, old_manifest.revision,
       next.ok() ? "it is not newer" : GetMessage(next.status()));
 }
@@ -102,24 +104,48 @@ StatusOr<std::vector<ObjectRef>> LoadTree(ExportSource& source, const ObjectRef&
   return source.LoadMetadata(root, paths);
 }
 
+// Returns the revisions that the store's previous manifest retains, exported or not.
+StatusOr<std::vector<RevisionRecord>> ListStoredRevisions(StoreWriter& store) {
+  ZENITH_ASSIGN_OR_RETURN(const Manifest manifest, DecodeManifest(store.previous_index().manifest));
+  const TreeReader reader(std::bind_front(ReadStoredObject, std::ref(store)));
+  ZENITH_ASSIGN_OR_RETURN(const RevisionIndex index,
+                          RevisionIndex::Open(reader, manifest.revision_index));
+  return index.ListRevisions();
+}
+
+// Records and returns the roots that the store's earlier manifests gave the revisions of
+// `revision_index`. A mount keeps such a root even if that revision was not exported then.
+StatusOr<EarlierRoots> UpdateEarlierRoots(StoreWriter& store, const RevisionIndex& revision_index) {
+  ZENITH_ASSIGN_OR_RETURN(EarlierRoots candidates, store.LoadEarlierRoots());
+  candidates.insert(store.previous_index().revisions.begin(),
+                    store.previous_index().revisions.end());
+  // A new store has no manifest, and a corrupt one must remain repairable.
+  for (const auto& record : ListStoredRevisions(store).value_or(std::vector<RevisionRecord>()))
+    candidates.emplace(record.revision, record.root.hash);
+  ZENITH_ASSIGN_OR_RETURN(const auto records, revision_index.ListRevisions());
+  EarlierRoots roots;
+  for (const RevisionRecord& record : records) {
+    candidates.erase({record.revision, record.root.hash});
+    roots.insert(candidates.lower_bound({record.revision, Hash()}),
+                 candidates.lower_bound({record.revision + 1, Hash()}));
+  }
+  ZENITH_RETURN_IF_ERROR(store.SaveEarlierRoots(roots));
+  return roots;
+}
+
 // Loads the catalogs that the revisions of `index` had before purges, and the purge list. With
 // that, a mount which shows such a tree finds its content in the packs of the current one.
 Status LoadEarlierTrees(ExportSource& source, StoreWriter& store, const ExportIndex& index,
                         ExportResult& result) {
-  ZENITH_ASSIGN_OR_RETURN(EarlierRoots roots, store.LoadEarlierRoots());
-  for (const auto& [number, root] : store.previous_index().revisions) {
-    const auto found = index.revisions.find(number);
-    if (found != index.revisions.end() && found->second != root) roots.emplace(number, root);
-  }
-  ZENITH_RETURN_IF_ERROR(store.SaveEarlierRoots(roots));
-  if (roots.empty()) return OkStatus();
   ZENITH_ASSIGN_OR_RETURN(
       const RevisionIndex revision_index,
       RevisionIndex::Open(source.reader(), source.manifest().manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(EarlierRoots roots, UpdateEarlierRoots(store, revision_index));
+  std::erase_if(roots, [&](const auto& root) { return !index.revisions.contains(root.first); });
+  if (roots.empty()) return OkStatus();
   const auto load_trees = [&]() -> Status {
     ZENITH_RETURN_IF_ERROR(source.LoadPurgeList());
     for (const auto& [number, hash] : roots) {
-      if (!index.revisions.contains(number)) continue;
       const StatusOr<ObjectRef> root = revision_index.GetReplacedObject(hash);
       if (absl::IsFailedPrecondition(root.status())) continue;  // The origin has lost that purge.
       ZENITH_RETURN_IF_ERROR(root.status());

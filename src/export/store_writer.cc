@@ -95,7 +95,7 @@ StatusOr<EarlierRoots> StoreWriter::LoadEarlierRoots() const {
       return DataLossError("{} is malformed; delete it, and mount the store again on all nodes",
                            Quote(path));
     }
-    if (previous_index_.revisions.contains(*number)) roots.emplace(*number, *root);
+    roots.emplace(*number, *root);
   }
   return roots;
 }

@@ -14,7 +14,7 @@
 
 namespace zenith {
 
-// The numbers of exported revisions, each with a root catalog that it had before a purge. A mount
+// The numbers of retained revisions, each with a root catalog that it had before a purge. A mount
 // keeps the root with which it has first shown a revision.
 using EarlierRoots = std::set<std::pair<uint64_t, Hash>>;
 
@@ -28,7 +28,7 @@ class StoreWriter {
   // Has no revision if the store is new. Its `objects` are empty.
   const ExportIndex& previous_index() const { return previous_index_; }
 
-  // Returns those of all earlier SaveEarlierRoots that belong to a revision of previous_index.
+  // Returns those of the last SaveEarlierRoots that had any.
   StatusOr<EarlierRoots> LoadEarlierRoots() const;
   // Call before Commit. Only exports read them, so they are not part of the index.
   Status SaveEarlierRoots(const EarlierRoots& roots) const;
