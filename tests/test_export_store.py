@@ -192,6 +192,49 @@ def test_mount_keeps_reading_its_revision_after_purges_and_prunes(
     run_zenith("probe", mount.path)
 
 
+def test_mount_reads_a_file_whose_replacement_pack_was_purged_since_its_last_poll(cluster, store):
+    files = {f"file{index}": generate_content(index, 100) for index in range(3)}
+    revision = cluster.publish(files, "mixed", "--tag=production")["revision"]
+    export_arguments = [cluster, "store", store, "mixed", "--tag=production"]
+    run_export(*export_arguments)
+    mount = cluster.start_mount("--no-prefetch", sources=[make_url(store)])
+    cluster.run_publisher_command("purge", "mixed/file0")
+    run_export(*export_arguments, "--prune")
+    run_zenith("switch", mount.path)
+    with pytest.raises(OSError, match="Input/output error"):  # This loads the purge list.
+        (mount.path / "mixed/file0").read_bytes()
+    # After a further export, the mount closes the segment of the replacement pack.
+    publish_app(cluster, "two")
+    run_export(*export_arguments)
+    run_zenith("switch", mount.path)
+    cluster.run_publisher_command("purge", "mixed/file1")
+    run_export(*export_arguments, "--prune")
+    assert mount.get_revision() == revision
+    assert (mount.path / "mixed/file2").read_bytes() == files["file2"]
+
+
+@pytest.mark.parametrize("is_pruned_once", [False, True], ids=["new", "pruned"])
+def test_mount_reads_a_revision_that_was_purged_while_it_was_not_exported(
+        cluster, store, is_pruned_once):
+    secret = generate_content("secret", 100)
+    files = {f"file{index}": f"text {index}" for index in range(3000)}
+    revision = cluster.publish(files | {"secret": secret}, "nested")["revision"]
+    selection = [f"--revision={revision}"] if is_pruned_once else ["--tag=stable"]
+    run_export(cluster, "store", store, "app", *selection)
+    mount = cluster.start_mount("--no-prefetch", sources=[make_url(store)])
+    # While it is open, the mount keeps the root that the revision has before the purge.
+    root = os.open(mount.path / f".zenith/revisions/{revision}", os.O_PATH)
+    try:
+        cluster.run_publisher_command("purge", "nested/secret")
+        if is_pruned_once:
+            run_export(cluster, "store", store, "app", "--prune")
+        run_export(cluster, "store", store, "nested", f"--revision={revision}")
+        assert Path(f"/proc/self/fd/{root}/nested/file1500").read_text() == "text 1500"
+    finally:
+        os.close(root)
+    assert not any(secret in path.read_bytes() for path in store.glob("segments/*"))
+
+
 @pytest.mark.parametrize("path", ["app/file", "nested/file1500"])
 def test_mount_reads_a_revision_that_was_exported_since_its_last_poll(cluster, store, path):
     cluster.publish({f"file{index}": "two" for index in range(3000)}, "nested")

@@ -111,6 +111,8 @@ Status ExtentRelocator::RelocateExtents(const TreeReader& reader,
       unavailable_list_id_ = list_id;
     } else if (retained->has_value()) {
       item.extent = retained->value_or(item.extent);
+      // A purge that this worker has not adopted may have deleted the replacement too.
+      if (has_failed(item) && IsRefreshPending(loads)) return MakePendingError();
     } else {
       return DataLossError(
           "its content was purged; restart the job, or a mount that follows a tag, to get a tree "
