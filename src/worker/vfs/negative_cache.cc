@@ -1,5 +1,6 @@
 #include "worker/vfs/negative_cache.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "worker/vfs/attributes.h"
@@ -30,17 +31,21 @@ bool NegativeCache::HasExcessEntries() const {
   return table_.GetNegativeCount() >= table_.max_negative_count() / 2;
 }
 
-Status NegativeCache::EvictEntries() {
+Status NegativeCache::EvictEntries(Duration timeout) {
+  const MonotonicTime deadline = GetMonotonicTime() + timeout;
   const std::vector<NodeId> ids = table_.MarkNegatives();
-  InvalidationBatch batch;
-  for (const NodeId id : ids) {
-    const KnownChild child = table_.GetKnownChild(id);
-    batch.AddEntry(child.parent_id, child.name);
-    ZENITH_RETURN_IF_ERROR(channel_.FlushIfFull(batch));
-  }
-  ZENITH_RETURN_IF_ERROR(channel_.ApplyInvalidations(batch));
+  size_t evicted_count = 0;
+  do {
+    InvalidationBatch batch;
+    const size_t end_index = std::min(ids.size(), evicted_count + kEvictionBatchCount);
+    for (; evicted_count < end_index; ++evicted_count) {
+      const KnownChild child = table_.GetKnownChild(ids[evicted_count]);
+      batch.AddEntry(child.parent_id, child.name);
+    }
+    ZENITH_RETURN_IF_ERROR(channel_.ApplyInvalidations(batch));
+  } while (evicted_count < ids.size() && GetMonotonicTime() < deadline);
   WaitUntilExpired();
-  table_.RemoveMarkedNegatives(ids);
+  table_.RemoveMarkedNegatives(std::span(ids).first(evicted_count));
   return OkStatus();
 }
 

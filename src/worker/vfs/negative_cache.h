@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "base/clock.h"
 #include "worker/fuse/channel.h"
 #include "worker/inode/inode_table.h"
 
@@ -15,6 +16,9 @@ namespace zenith {
 // until they have expired. Thread-safe.
 class NegativeCache {
  public:
+  static constexpr size_t kEvictionBatchCount = 1024;
+  static constexpr Duration kEvictionTimeout = std::chrono::seconds(2);
+
   NegativeCache(InodeTable* table, const Channel* channel, const std::string& kernel_release)
       : table_(*table),
         channel_(*channel),
@@ -30,7 +34,9 @@ class NegativeCache {
   // by dropping them all once the table is half full. EvictEntries waits for requests in flight,
   // and must run between InodeTable::BeginSwitch and EndSwitch.
   bool HasExcessEntries() const;
-  Status EvictEntries();
+  // Each name waits for the lookups in its directory, and a switch waits for the eviction. So this
+  // starts no further batch after `timeout`, and leaves the remaining names cached.
+  Status EvictEntries(Duration timeout = kEvictionTimeout);
 
  private:
   InodeTable& table_;

@@ -40,10 +40,22 @@ TEST_F(NegativeCacheTest, CachingResumesAfterEviction) {
   EXPECT_EQ(GetTimeoutSeconds(InodeTable::kMaxNegativeCount), 0);
   ASSERT_TRUE(cache_.HasExcessEntries());
   table_.BeginSwitch();
-  ASSERT_OK(cache_.EvictEntries());
+  ASSERT_OK(cache_.EvictEntries(std::chrono::hours(1)));
   table_.EndSwitch();
   EXPECT_FALSE(cache_.HasExcessEntries());
   EXPECT_GT(GetTimeoutSeconds(InodeTable::kMaxNegativeCount), 1);
+}
+
+TEST_F(NegativeCacheTest, EvictionEndsAtItsTimeoutAndKeepsTheRemainingRecords) {
+  constexpr size_t kBatchCount = NegativeCache::kEvictionBatchCount;
+  for (uint64_t index = 0; index < 2 * kBatchCount + 1; ++index)
+    ASSERT_GT(GetTimeoutSeconds(index), 1);
+  for (const size_t remaining_count : {kBatchCount + 1, size_t{1}, size_t{0}}) {
+    table_.BeginSwitch();
+    ASSERT_OK(cache_.EvictEntries(Duration::zero()));
+    table_.EndSwitch();
+    EXPECT_EQ(table_.GetNegativeCount(), remaining_count);
+  }
 }
 
 }  // namespace
