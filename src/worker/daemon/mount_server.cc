@@ -164,7 +164,7 @@ std::vector<HeldFile> MountServer::ListHeldFiles() const {
 void MountServer::RenewUsedFiles() {
   renewer_.EndRound();
   const Status status =
-      renewer_.BeginRound(OpenMount(), ListHeldFiles(), dispatcher_.file_holder_pid());
+      renewer_.BeginRound(OpenMount(), ListHeldFiles(), dispatcher_.file_holder());
   if (!status.ok()) LogWarning("the disk cache may evict files that are in use: {}", status);
 }
 
@@ -177,7 +177,7 @@ bool MountServer::IsUsageRoundDue() const {
 void MountServer::FindWarmUses() {
   usage_round_time_ = GetMonotonicTime();
   const Status status =
-      warm_uses_.BeginRound(OpenMount(), warm_uses_.EndRound(), dispatcher_.file_holder_pid());
+      warm_uses_.BeginRound(OpenMount(), warm_uses_.EndRound(), dispatcher_.file_holder());
   if (!status.ok()) LogDebug("warm reads are not reported: {}", status);
 }
 
@@ -196,9 +196,9 @@ void MountServer::DropExcessInodes() {
     return status.ok() ? status : context_.channel().PruneInodes(context_.table().ListInodes());
   };
   const StatusOr<FileDescriptor> root = OpenMount();
-  const Status status =
-      root.ok() ? RunWithFilesHeld(*root, files, dispatcher_.file_holder_pid(), drop_inodes)
-                : drop_inodes();
+  const Status status = root.ok()
+                            ? RunWithFilesHeld(*root, files, dispatcher_.file_holder(), drop_inodes)
+                            : drop_inodes();
   if (!status.ok()) LogWarning("the kernel keeps {} inodes: {}", inode_count, status);
   inode_limit_.RecordDrop(context_.table().GetWeightedNodeCount(), GetMonotonicTime());
   if (had_round) RenewUsedFiles();

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
@@ -8,6 +9,7 @@
 #include "base/buffer_pool.h"
 #include "worker/job/control_client.h"
 #include "worker/testing/mount_fixture.h"
+#include "worker/vfs/page_cache_hold.h"
 
 namespace zenith {
 namespace {
@@ -198,6 +200,66 @@ TEST_F(MountServerTest, LookupsOfNewNamesWaitForASlowDrop) {
   EXPECT_EQ(ReadPath(tree.begin()->first), tree.begin()->second);
   release.set_value();
   EXPECT_TRUE(walk.get()) << "a drop that frees nothing also ends the wait";
+}
+
+TEST_F(MountServerTest, ALookupDoesNotWaitForADropThatHangs) {
+  std::promise<void> release;
+  const auto drop_inodes = [released = release.get_future().share()] {
+    released.wait();
+    return OkStatus();
+  };
+  const FakeTree tree = MakeFiles("many/", 1000);
+  Mount(tree, {.max_inode_count = 200, .drop_unused_inodes = drop_inodes});
+  const InodeTable& table = mount_->server().table();
+  std::future<bool> walk = std::async(std::launch::async, [&] {
+    return std::ranges::any_of(tree, [&](const auto& file) {
+      const bool is_suspended = table.IsGrowthSuspended();
+      return OpenPath(file.first).is_valid() && is_suspended;
+    });
+  });
+  EXPECT_TRUE(WaitUntil(
+      [&] { return walk.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }));
+  release.set_value();
+  EXPECT_TRUE(walk.get());
+}
+
+TEST_F(MountServerTest, TheFileHolderDoesNotWaitForItsOwnDrop) {
+  if (geteuid() != 0) GTEST_SKIP() << "needs root";
+  FakeTree tree = MakeFiles("first/", 400);
+  tree.merge(MakeFiles("second/", 400));
+  tree["lib/replaced"] = std::string(1 << 18, 'x');
+  Mount(tree, {.max_inode_count = 200, .drop_unused_inodes = [] { return OkStatus(); }});
+  for (const auto& file : MakeFiles("first/", 400)) ASSERT_TRUE(OpenPath(file.first).is_valid());
+  const FileDescriptor replaced = OpenPath("lib/replaced");
+  ASSERT_EQ(ReadPath("lib/replaced"), tree["lib/replaced"]);
+  tree["lib/replaced"] = "new";
+  SwitchTo(tree);
+  // The table stays far over its limit, so growth is suspended from the start of each further drop.
+  for (const auto& file : MakeFiles("second/", 400)) ASSERT_TRUE(OpenPath(file.first).is_valid());
+  const InodeTable& table = mount_->server().table();
+  EXPECT_TRUE(std::ranges::any_of(table.ListInodes(), [&](NodeId id) {
+    const Node node = table.GetNode(id);
+    return node.path == "lib" && !node.is_live();
+  })) << "the file holder opens the replaced file in the pinned tree of revision 1";
+}
+
+TEST(FileHolderTest, CancellationEndsTheWaitForTheChild) {
+  std::array<int, 2> descriptors = {};
+  ASSERT_EQ(pipe2(descriptors.data(), O_CLOEXEC | O_NONBLOCK), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  FileHolder holder;
+  const std::jthread canceller([&] {
+    EXPECT_TRUE(WaitUntil([&] { return holder.pid != 0; }));
+    holder.is_wait_cancelled = true;
+  });
+  const auto prepare = [&] {
+    poll(nullptr, 0, /*timeout=*/50'000);
+    std::ignore = write(write_end.get(), "x", 1);
+  };
+  EXPECT_OK(RunWithChildProcess({write_end.get()}, holder, prepare, [] { return OkStatus(); }));
+  char byte = 0;
+  EXPECT_EQ(read(read_end.get(), &byte, 1), -1) << "`prepare` has finished";
 }
 
 TEST_F(MountServerTest, DropOfUnusedInodesKeepsCachedContent) {

@@ -112,7 +112,7 @@ Status RequestDispatcher::HandleRequest(const Request& request, RequestContext& 
 }
 
 bool RequestDispatcher::IsOwnRequest(const Request& request) const {
-  return IsFileHolderRequest(request, file_holder_pid_) ||
+  return IsFileHolderRequest(request, file_holder_.pid) ||
          context_.preloader().IsOwnRequest(request);
 }
 
@@ -218,7 +218,7 @@ Status RequestDispatcher::HandleWithNode(const Request& request, const Node& nod
                                          RequestContext& call) {
   const uint32_t opcode = request.header().opcode;
   // The file holder opens the files of all trees, and caches nothing new.
-  if (IsResolved(node.revision) && !IsFileHolderRequest(request, file_holder_pid_))
+  if (IsResolved(node.revision) && !IsFileHolderRequest(request, file_holder_.pid))
     context_.client().RecordTreeUse(node.revision.root);
   if ((opcode == FUSE_READLINK || opcode == FUSE_GETATTR) &&
       IsOutdatedSymlink(context_, node, call)) {
@@ -269,7 +269,7 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
       pinned_trees_.TryHideSymlink(request, parent, entry)) {
     return OkStatus();
   }
-  if (entry != nullptr && MustWaitForDrop(parent, *entry))
+  if (entry != nullptr && MustWaitForDrop(request, parent, *entry, call))
     return call.DelayNextAttempt(kDropPollInterval);
   if (entry != nullptr) {
     context_.listing_preloader().ObserveLookup(request, parent, *directory->listing, call.reader());
@@ -287,11 +287,18 @@ Status RequestDispatcher::LookUp(const Request& request, const Node& parent, Req
   return is_sent ? OkStatus() : call.DelayNextAttempt(kWalkRetryDelay);
 }
 
-// The drop itself looks up only names that have a node.
-bool RequestDispatcher::MustWaitForDrop(const Node& parent, const Entry& entry) const {
+// A drop waits for the file holder, which may wait for the network or behind another lookup.
+bool RequestDispatcher::MustWaitForDrop(const Request& request, const Node& parent,
+                                        const Entry& entry, const RequestContext& call) {
   const InodeTable& table = context_.table();
-  if (!table.IsGrowthSuspended() || table.FindNode(ComputeChildKey(parent, entry)) != 0)
+  if (!table.IsGrowthSuspended() || IsFileHolderRequest(request, file_holder_.pid) ||
+      table.FindNode(ComputeChildKey(parent, entry)) != 0) {
     return false;
+  }
+  if (call.total_delay() >= vfs_tuning::kMaxDropWaitTime) {
+    file_holder_.is_wait_cancelled = true;
+    return false;
+  }
   check_inode_count_();
   return table.IsGrowthSuspended();
 }

@@ -6,6 +6,7 @@
 #include "worker/vfs/directory_lister.h"
 #include "worker/vfs/live_tree_guard.h"
 #include "worker/vfs/mount_context.h"
+#include "worker/vfs/page_cache_hold.h"
 #include "worker/vfs/pinned_trees.h"
 
 namespace zenith {
@@ -38,12 +39,13 @@ class RequestDispatcher final : public RequestHandler {
   JobLedger& GetJobLedger() override { return context_.jobs(); }
   void FailRequest(const Request& request, const Status& error) override;
   // For RunWithFilesHeld, whose requests are no job's.
-  std::atomic<pid_t>& file_holder_pid() { return file_holder_pid_; }
+  FileHolder& file_holder() { return file_holder_; }
 
  private:
   bool IsOwnRequest(const Request& request) const;
   Node GetNode(const Request& request) const;
-  bool MustWaitForDrop(const Node& parent, const Entry& entry) const;
+  bool MustWaitForDrop(const Request& request, const Node& parent, const Entry& entry,
+                       const RequestContext& call);
   // Returns false if `request` needs its node.
   bool HandleWithoutNode(const Request& request);
   void ForgetBatch(const Request& request);
@@ -64,7 +66,7 @@ class RequestDispatcher final : public RequestHandler {
   const bool is_external_mount_;  // See MountServerOptions.
   const std::function<void()> check_inode_count_;
   DirectoryLister lister_;
-  std::atomic<pid_t> file_holder_pid_ = 0;
+  FileHolder file_holder_;
 };
 
 }  // namespace zenith

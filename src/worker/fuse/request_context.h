@@ -43,6 +43,7 @@ class RequestContext {
   }
   // Returns a pending error, after which the next attempt starts in `delay`.
   Status DelayNextAttempt(Duration delay) {
+    total_delay_ += delay;
     const auto sleep = [end_time = GetMonotonicTime() + delay, end_wait = loads_->BeginWait()] {
       std::this_thread::sleep_until(end_time);
       end_wait();
@@ -50,6 +51,7 @@ class RequestContext {
     if (!pool_->TrySubmit(TaskKind::kDelay, user_id_, sleep)) sleep();
     return MakePendingError();
   }
+  Duration total_delay() const { return total_delay_; }
   // Returns false if a task has committed to its effect. The request must then wait for that task.
   bool TryCancelTasks() { return cancellation_ == nullptr || cancellation_->TryCancel(); }
   std::shared_ptr<Cancellation> GetCancellation() {
@@ -81,6 +83,7 @@ class RequestContext {
   std::shared_ptr<Cancellation> cancellation_;  // Null until there is a task.
   std::shared_ptr<LoadContext> loads_ = LoadContext::Create();
   TreeReader reader_ = client_->MakeReader(*loads_);
+  Duration total_delay_{};
   bool is_first_attempt_ = true;
   bool is_observed_ = false;
   bool is_retry_allowed_ = false;

@@ -20,7 +20,7 @@ class InodeLimit {
   // `has_excess_trees` asks for a drop below the limit.
   bool IsDropDue(size_t inode_count, bool has_excess_trees, MonotonicTime now);
   // True if jobs add inodes faster than a drop that is due or running removes them. Lookups that
-  // need a new inode then wait for the end of that drop.
+  // need a new inode then wait for the end of that drop, each for at most kMaxDropWaitTime.
   bool IsFarOverLimit(size_t inode_count) const { return inode_count > max_inode_count_ / 2 * 3; }
   // Call after a drop or a failed attempt, with the inodes that the table still has.
   void RecordDrop(size_t inode_count, MonotonicTime now);

@@ -33,16 +33,16 @@ std::vector<HeldFile> ListFilesToHold(const InodeTable& table, size_t max_count)
 }
 
 Status RunWithFilesHeld(const FileDescriptor& mount_root, const std::vector<HeldFile>& files,
-                        std::atomic<pid_t>& holder_pid, absl::FunctionRef<Status()> function) {
+                        FileHolder& holder, absl::FunctionRef<Status()> function) {
   const auto hold_files = [&] {
     RaiseFileDescriptorLimit();
     for (const HeldFile& file : files)
       std::ignore = openat(mount_root.get(), file.path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
   };
-  return RunWithChildProcess({mount_root.get()}, holder_pid, hold_files, function);
+  return RunWithChildProcess({mount_root.get()}, holder, hold_files, function);
 }
 
-Status RunWithChildProcess(std::vector<int> descriptors, std::atomic<pid_t>& holder_pid,
+Status RunWithChildProcess(std::vector<int> descriptors, FileHolder& holder,
                            absl::FunctionRef<void()> prepare,
                            absl::FunctionRef<Status()> function) {
   const auto run_child = [&] {
@@ -50,17 +50,19 @@ Status RunWithChildProcess(std::vector<int> descriptors, std::atomic<pid_t>& hol
     return raise(SIGSTOP);
   };
   ZENITH_ASSIGN_OR_RETURN(const pid_t pid, StartChildProcess(std::move(descriptors), run_child));
-  holder_pid = pid;
+  holder.is_wait_cancelled = false;
+  holder.pid = pid;
   const auto has_stopped = [pid] {
     siginfo_t event = {};
     return waitid(P_PID, pid, &event, WSTOPPED | WEXITED | WNOHANG | WNOWAIT) != 0 ||
            event.si_pid != 0;
   };
-  PollUntil(has_stopped, vfs_tuning::kHoldOpenTimeout);
+  PollUntil([&] { return holder.is_wait_cancelled || has_stopped(); },
+            vfs_tuning::kHoldOpenTimeout);
   Status status = function();
   kill(pid, SIGKILL);
   WaitForProcess(pid).IgnoreError();
-  holder_pid = 0;
+  holder.pid = 0;
   return status;
 }
 

@@ -61,6 +61,9 @@ inline constexpr size_t kMaxNodeCountForListings = 500'000;
 inline constexpr Duration kPeriodicDropInterval = 30s;
 // A walk adds up to 50 MB of inodes per second, so a check per second would notice it too late.
 inline constexpr uint32_t kRequestsPerInodeCheck = 64;
+// The longest wait of one lookup for a drop, which may in turn wait for a lock that the lookup
+// holds.
+inline constexpr Duration kMaxDropWaitTime = 2s;
 // Each file that is held open during a drop costs a descriptor and its path.
 inline constexpr size_t kMaxHeldFileCount = 500'000;
 // A held file keeps its pinned tree in the kernel, so a tree with fewer cached pages is dropped.

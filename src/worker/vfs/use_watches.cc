@@ -22,8 +22,7 @@ size_t ReadWatchLimit() {
 }  // namespace
 
 StatusOr<size_t> UseWatches::AddWatches(const StatusOr<FileDescriptor>& mount_root,
-                                        std::vector<HeldFile> files,
-                                        std::atomic<pid_t>& holder_pid) {
+                                        std::vector<HeldFile> files, FileHolder& holder) {
   ZENITH_RETURN_IF_ERROR(mount_root.status());
   files.resize(std::min(files.size(), ReadWatchLimit() / 4));
   if (files.empty()) return 0;
@@ -41,7 +40,7 @@ StatusOr<size_t> UseWatches::AddWatches(const StatusOr<FileDescriptor>& mount_ro
                                      kUseEvents | IN_ONESHOT | IN_DONT_FOLLOW);
     }
   };
-  ZENITH_RETURN_IF_ERROR(RunWithChildProcess({mount_root->get(), watcher_.get()}, holder_pid,
+  ZENITH_RETURN_IF_ERROR(RunWithChildProcess({mount_root->get(), watcher_.get()}, holder,
                                              add_watches, [] { return OkStatus(); }));
   for (size_t index = 0; index < files.size(); ++index) {
     if (ids[index] > 0) watches_.emplace_back(ids[index], std::move(files[index]));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <vector>
 
 #include "worker/vfs/page_cache_hold.h"
@@ -12,9 +11,9 @@ namespace zenith {
 class UseWatches {
  public:
   // Watches the first of `files` below `mount_root`, up to a quarter of the user's limit. Call
-  // RemoveWatches first. See RunWithFilesHeld for `holder_pid`. Returns the number of watches.
+  // RemoveWatches first. See RunWithFilesHeld for `holder`. Returns the number of watches.
   StatusOr<size_t> AddWatches(const StatusOr<FileDescriptor>& mount_root,
-                              std::vector<HeldFile> files, std::atomic<pid_t>& holder_pid);
+                              std::vector<HeldFile> files, FileHolder& holder);
   // Returns the files that were used.
   std::vector<HeldFile> RemoveWatches();
 

@@ -40,7 +40,7 @@ bool UsedFileRenewer::EndRound() {
 }
 
 Status UsedFileRenewer::BeginRound(const StatusOr<FileDescriptor>& mount_root,
-                                   std::vector<HeldFile> files, std::atomic<pid_t>& holder_pid) {
+                                   std::vector<HeldFile> files, FileHolder& holder) {
   static Counter& watch_count =
       GetCounter("zenith_mount_renewal_watches_total",
                  "Watches whose file's next use renews its cached blocks.");
@@ -49,7 +49,7 @@ Status UsedFileRenewer::BeginRound(const StatusOr<FileDescriptor>& mount_root,
   round_start_entry_count_ = usage.added_entry_count;
   round_start_warming_count_ = context_.warming_read_count();
   ZENITH_ASSIGN_OR_RETURN(const size_t count,
-                          watches_.AddWatches(mount_root, std::move(files), holder_pid));
+                          watches_.AddWatches(mount_root, std::move(files), holder));
   watch_count.Increment(static_cast<double>(count));
   return OkStatus();
 }

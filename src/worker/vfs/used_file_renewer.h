@@ -24,7 +24,7 @@ class UsedFileRenewer {
   bool EndRound();
   // Call EndRound first. See UseWatches::AddWatches.
   Status BeginRound(const StatusOr<FileDescriptor>& mount_root, std::vector<HeldFile> files,
-                    std::atomic<pid_t>& holder_pid);
+                    FileHolder& holder);
 
  private:
   // True if `zenith prefetch` has read during this round. Copies would evict what it has stored.

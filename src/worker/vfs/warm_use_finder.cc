@@ -72,11 +72,11 @@ std::vector<HeldFile> WarmUseFinder::EndRound() {
 }
 
 Status WarmUseFinder::BeginRound(const StatusOr<FileDescriptor>& mount_root,
-                                 std::vector<HeldFile> files, std::atomic<pid_t>& holder_pid) {
+                                 std::vector<HeldFile> files, FileHolder& holder) {
   static Gauge& gauge =
       GetGauge("zenith_mount_usage_watches", "Cached files whose next use the site will report.");
   const MutexLock lock(mutex_);
-  const StatusOr<size_t> count = watches_.AddWatches(mount_root, std::move(files), holder_pid);
+  const StatusOr<size_t> count = watches_.AddWatches(mount_root, std::move(files), holder);
   gauge.Set(static_cast<double>(count.value_or(0)));
   return count.status();
 }

@@ -17,7 +17,7 @@ class WarmUseFinder {
   std::vector<HeldFile> EndRound();
   // See UseWatches::AddWatches.
   Status BeginRound(const StatusOr<FileDescriptor>& mount_root, std::vector<HeldFile> files,
-                    std::atomic<pid_t>& holder_pid);
+                    FileHolder& holder);
 
  private:
   MountContext& context_;
