@@ -131,6 +131,7 @@ def measure_maintenance(teams: Teams, servers: OriginGroup) -> None:
         list(executor.map(run_checked, purges))
     with teams.measure_step("replica killed"):
         servers.kill_server(REPLICAS[0])
+        time.sleep(MIN_STEP_S)
         servers.start_server(REPLICAS[0])
         servers.wait_for_voter(REPLICAS[0])
     with teams.measure_step("rolling restart"):
