@@ -390,3 +390,24 @@ def test_builds_without_files_displace_no_release(cluster):
     publish_nightlies(cluster, "67")
     run_expire(cluster, "--keep-last=2")
     assert list_names(cluster, "sw/nightly") == ["6", "7"]
+
+
+@pytest.mark.parametrize("change", ["mode", "rename", "hotfix", "undone hotfix"])
+def test_rewriting_the_only_part_of_an_entry_does_not_make_it_new(cluster, tmp_path, change):
+    source = write_tree(tmp_path / "source", {"bin/tool": "1", "lib/library": "1"})
+    cluster.publish(source, "sw/nightly/1/x86")
+    cluster.publish(RELEASE, "sw/nightly/2/x86")
+    if change == "rename":
+        cluster.run_publisher_command("cp", "sw/nightly/1/x86", "sw/nightly/1/x86_64")
+        cluster.run_publisher_command("rm", "sw/nightly/1/x86")
+    elif change == "mode":
+        (source / "bin/tool").chmod(0o755)
+        cluster.publish(source, "sw/nightly/1/x86")
+    else:
+        cluster.publish(write_tree(source, {"bin/tool": "fix"}), "sw/nightly/1/x86")
+    if change == "undone hotfix":
+        cluster.run_publisher_command("rollback", "2", "--path=sw/nightly/1/x86/bin")
+    if change == "hotfix":
+        assert "cannot tell" in get_refusal(cluster, "expire", "sw/nightly", "--keep-last=1")
+    else:
+        assert run_expire(cluster, "--keep-last=1")["expired_paths"] == ["/sw/nightly/1"]

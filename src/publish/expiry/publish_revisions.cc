@@ -1,5 +1,7 @@
 #include "publish/expiry/publish_revisions.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -20,92 +22,6 @@ bool HaveSameContent(const Entry* left, const Entry* right, bool compares_mtimes
 bool IsRollback(const RecordedOperation& operation) {
   return operation.type == Operation::Type::kCopy && operation.source_path == operation.path &&
          operation.number;
-}
-
-// Detects that changes inside an entry, such as an overlay or one publish for each platform, have
-// together written all of its files. It receives the revisions newest first.
-class RebuildDetector {
- public:
-  // `entry`, which must outlive this, is at `path` in the head.
-  RebuildDetector(TreePath path, const Entry& entry) : path_(std::move(path)), entry_(&entry) {}
-
-  // Returns whether `revision`, which changed `before` into `after`, has written the oldest file.
-  StatusOr<bool> AddRevision(const TreeReader& reader, uint64_t revision, const OperationLog& log,
-                             const Entry& before, const Entry& after) {
-    const size_t old_path_count = written_paths_.size();
-    bool is_edited = false;
-    // A fresh copy of the parent gives every file a new mtime, so only such an overlay shows one.
-    bool has_own_overlay = false;
-    for (const RecordedOperation& operation : log.operations) {
-      if (!HasPathPrefix(operation.path, path_)) {
-        is_edited |= operation.EditsBelowPath() && HasPathPrefix(path_, operation.path);
-      } else if (IsRollback(operation)) {
-        restored_revisions_.emplace(operation.path, operation.number.value_or(0));
-      } else if (operation.ReplacesPath()) {
-        AddWrittenPath(operation.path, revision);
-      } else if (operation.EditsBelowPath()) {
-        is_edited = true;
-        has_own_overlay |= operation.type == Operation::Type::kOverlay;
-      }
-    }
-    const auto add_change = [&](const TreePath& suffix, const Entry* left, const Entry* right) {
-      if (IsDirectory(left) && IsDirectory(right)) return true;
-      if (right != nullptr && !HaveSameContent(left, right, has_own_overlay))
-        AddWrittenPath(JoinTreePaths(path_, suffix), revision);
-      return false;
-    };
-    if (is_edited) ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, add_change));
-    if (written_paths_.size() == old_path_count) return false;
-    return AreAllFilesWritten(reader);
-  }
-
- private:
-  void AddWrittenPath(TreePath path, uint64_t revision) {
-    const bool is_undone = std::ranges::any_of(restored_revisions_, [&](const auto& restored) {
-      return revision > restored.second && HasPathPrefix(path, restored.first);
-    });
-    if (!is_undone) written_paths_.insert(std::move(path));
-  }
-
-  StatusOr<bool> AreAllFilesWritten(const TreeReader& reader) const {
-    bool has_written_part = false;
-    const auto visit = [&](const TreePath& suffix, const Entry* /*before*/,
-                           const Entry* visited) -> StatusOr<bool> {
-      if (written_paths_.contains(JoinTreePaths(path_, suffix))) {
-        has_written_part |= GetSubtreeCounts(*visited).byte_count > 0;
-        return false;
-      }
-      // A symlink such as `lib64 -> lib` may outlast every build.
-      if (visited->is_file()) return CancelledError("a file is older");
-      return visited->is_directory();
-    };
-    const Status status = DiffTrees(reader, nullptr, entry_, visit);
-    if (absl::IsCancelled(status)) return false;
-    ZENITH_RETURN_IF_ERROR(status);
-    return has_written_part;
-  }
-
-  TreePath path_;
-  const Entry* entry_;
-  std::set<TreePath> written_paths_;
-  std::multimap<TreePath, uint64_t> restored_revisions_;  // By the path of each rollback.
-};
-
-// An entry whose revision the search has not found yet.
-struct UndatedEntry {
-  TreePath path;
-  RevisionRange* range;
-  RebuildDetector rebuild_detector;
-  uint64_t restored_revision = UINT64_MAX;  // A rollback has undone the entry's changes after it.
-};
-
-bool MayChangeDirectory(const OperationLog& log, const TreePath& directory_path) {
-  return !log.is_complete ||
-         std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
-           return (operation.ReplacesPath() || operation.EditsBelowPath()) &&
-                  (HasPathPrefix(operation.path, directory_path) ||
-                   HasPathPrefix(directory_path, operation.path));
-         });
 }
 
 enum class Renewal : uint8_t { kNo, kPossible, kCertain };
@@ -129,6 +45,128 @@ StatusOr<Renewal> CompareFiles(const TreeReader& reader, const Entry& before, co
   ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, visit));
   if (!has_new_file) return Renewal::kNo;
   return has_old_file || unvisited_count > 0 ? Renewal::kPossible : Renewal::kCertain;
+}
+
+// Like CompareFiles, for an entry whose paths have all been written. A hotfix, a rename or a change
+// of modes may write them too, but leaves files with their earlier content and mtime.
+StatusOr<Renewal> CompareRewrittenFiles(const TreeReader& reader, const Entry& before,
+                                        const Entry& after) {
+  ZENITH_ASSIGN_OR_RETURN(const Renewal by_paths,
+                          CompareFiles(reader, before, after, /*compares_mtimes=*/true));
+  if (by_paths != Renewal::kCertain) return by_paths;
+  const auto visit_files = [&](const Entry& top, absl::FunctionRef<void(const Entry&)> visit_file) {
+    const auto visit = [&](const TreePath& /*path*/, const Entry* /*before*/, const Entry* entry) {
+      if (entry->is_file() && entry->size > 0) visit_file(*entry);
+      return entry->is_directory();
+    };
+    return DiffTrees(reader, nullptr, &top, visit, CatalogLoading::kParallel);
+  };
+  std::set<std::pair<uint64_t, Timestamp>> old_files;
+  absl::flat_hash_set<uint64_t> old_contents;
+  ZENITH_RETURN_IF_ERROR(visit_files(before, [&](const Entry& file) {
+    old_files.emplace(file.content_hash.GetPrefix(), file.mtime);
+    old_contents.insert(file.content_hash.GetPrefix());
+  }));
+  bool has_old_file = false;
+  bool has_new_file = false;
+  bool has_new_content = false;
+  ZENITH_RETURN_IF_ERROR(visit_files(after, [&](const Entry& file) {
+    const uint64_t content = file.content_hash.GetPrefix();
+    (old_files.contains({content, file.mtime}) ? has_old_file : has_new_file) = true;
+    has_new_content |= !old_contents.contains(content);
+  }));
+  if (!has_new_file) return Renewal::kNo;
+  return has_old_file || !has_new_content ? Renewal::kPossible : Renewal::kCertain;
+}
+
+// Detects that changes inside an entry, such as an overlay or one publish for each platform, have
+// together written all of its files. It receives the revisions newest first.
+class RebuildDetector {
+ public:
+  // `entry`, which must outlive this, is at `path` in the head.
+  RebuildDetector(TreePath path, const Entry& entry) : path_(std::move(path)), entry_(&entry) {}
+
+  // Returns whether `revision`, which changed `before` into `after`, has begun the entry's build.
+  StatusOr<Renewal> AddRevision(const TreeReader& reader, uint64_t revision,
+                                const OperationLog& log, const Entry& before, const Entry& after) {
+    const size_t old_write_count = write_count_;
+    bool is_edited = false;
+    // A fresh copy of the parent gives every file a new mtime, so only such an overlay shows one.
+    bool has_own_overlay = false;
+    for (const RecordedOperation& operation : log.operations) {
+      if (!HasPathPrefix(operation.path, path_)) {
+        is_edited |= operation.EditsBelowPath() && HasPathPrefix(path_, operation.path);
+      } else if (IsRollback(operation)) {
+        restored_revisions_.emplace(operation.path, operation.number.value_or(0));
+      } else if (operation.ReplacesPath()) {
+        AddWrittenPath(operation.path, revision);
+      } else if (operation.EditsBelowPath()) {
+        is_edited = true;
+        has_own_overlay |= operation.type == Operation::Type::kOverlay;
+      }
+    }
+    const auto add_change = [&](const TreePath& suffix, const Entry* left, const Entry* right) {
+      if (IsDirectory(left) && IsDirectory(right)) return true;
+      if (right != nullptr && !HaveSameContent(left, right, has_own_overlay))
+        AddWrittenPath(JoinTreePaths(path_, suffix), revision);
+      return false;
+    };
+    if (is_edited) ZENITH_RETURN_IF_ERROR(DiffTrees(reader, &before, &after, add_change));
+    if (write_count_ == old_write_count) return Renewal::kNo;
+    ZENITH_ASSIGN_OR_RETURN(const bool is_rewritten, AreAllFilesWritten(reader));
+    return is_rewritten ? CompareRewrittenFiles(reader, before, *entry_) : Renewal::kNo;
+  }
+
+ private:
+  void AddWrittenPath(TreePath path, uint64_t revision) {
+    const bool is_undone = std::ranges::any_of(restored_revisions_, [&](const auto& restored) {
+      return revision > restored.second && HasPathPrefix(path, restored.first);
+    });
+    if (is_undone) return;
+    written_paths_.insert(std::move(path));
+    ++write_count_;
+  }
+
+  StatusOr<bool> AreAllFilesWritten(const TreeReader& reader) const {
+    bool has_written_part = false;
+    const auto visit = [&](const TreePath& suffix, const Entry* /*before*/,
+                           const Entry* visited) -> StatusOr<bool> {
+      if (written_paths_.contains(JoinTreePaths(path_, suffix))) {
+        has_written_part |= GetSubtreeCounts(*visited).byte_count > 0;
+        return false;
+      }
+      // A symlink such as `lib64 -> lib` may outlast every build.
+      if (visited->is_file()) return CancelledError("a file is older");
+      return visited->is_directory();
+    };
+    const Status status = DiffTrees(reader, nullptr, entry_, visit);
+    if (absl::IsCancelled(status)) return false;
+    ZENITH_RETURN_IF_ERROR(status);
+    return has_written_part;
+  }
+
+  TreePath path_;
+  const Entry* entry_;
+  std::set<TreePath> written_paths_;
+  size_t write_count_ = 0;  // A path may be written in several revisions.
+  std::multimap<TreePath, uint64_t> restored_revisions_;  // By the path of each rollback.
+};
+
+// An entry whose revision the search has not found yet.
+struct UndatedEntry {
+  TreePath path;
+  RevisionRange* range;
+  RebuildDetector rebuild_detector;
+  uint64_t restored_revision = UINT64_MAX;  // A rollback has undone the entry's changes after it.
+};
+
+bool MayChangeDirectory(const OperationLog& log, const TreePath& directory_path) {
+  return !log.is_complete ||
+         std::ranges::any_of(log.operations, [&](const RecordedOperation& operation) {
+           return (operation.ReplacesPath() || operation.EditsBelowPath()) &&
+                  (HasPathPrefix(operation.path, directory_path) ||
+                   HasPathPrefix(directory_path, operation.path));
+         });
 }
 
 // A source that is a fresh copy gives every file a new mtime, which then shows nothing.
@@ -267,10 +305,9 @@ StatusOr<std::vector<RevisionRange>> FindPublishRevisions(const TreeReader& read
         ZENITH_ASSIGN_OR_RETURN(renewal, DetectRenewal(reader, log, entry.path, old_child.get(),
                                                        new_child.get(), keeps_mtimes));
         if (renewal == Renewal::kNo && new_child->is_directory()) {
-          ZENITH_ASSIGN_OR_RETURN(const bool is_rebuilt,
-                                  entry.rebuild_detector.AddRevision(reader, record.revision, log,
-                                                                     *old_child, *new_child));
-          if (is_rebuilt) renewal = Renewal::kCertain;
+          ZENITH_ASSIGN_OR_RETURN(
+              renewal, entry.rebuild_detector.AddRevision(reader, record.revision, log, *old_child,
+                                                          *new_child));
         }
       }
       if (renewal != Renewal::kNo || !log.is_complete)
