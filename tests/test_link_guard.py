@@ -255,3 +255,32 @@ def test_distant_link_is_protected_from_a_new_symlink_on_its_path(cluster, name,
     assert_link_is_protected(cluster, "tool/v1/lib/old", "publish", *change)
     cluster.publish({"lib/old": "old"}, "sw/app/v1", "--overlay")
     cluster.run_publisher_command("publish", *change)
+
+
+@pytest.mark.parametrize("target", ["/usr/bin/python", "/etc/alternatives/python"])
+def test_link_to_a_system_program_protects_no_top_directory_of_that_name(cluster, target):
+    cluster.publish(RELEASE, "python/v1")
+    set_links(cluster, f"sw/app/v1/bin/python={target}")
+    cluster.run_publisher_command("rm", "python")
+
+
+def test_link_of_an_image_protects_only_paths_that_the_image_lacks(cluster):
+    cluster.publish({"opt/sw/app/v1/bin/tool": "tool", "mnt": None,
+                     "usr/bin/own": Path("/opt/sw/app/v1/bin/tool"),
+                     "usr/bin/shared": Path("/mnt/sw/app/v2/bin/tool")}, "images/base")
+    cluster.run_publisher_command("rm", "sw/app/v1")
+    assert_link_is_protected(cluster, "images/base/usr/bin/shared", "rm", "sw/app/v2")
+
+
+def test_release_with_the_prefix_latest_does_not_hold_that_symlink(cluster):
+    def publish_release(version, **run_options):
+        source = write_tree(cluster.directory / version, {
+            **RELEASE, f"lib/core.{version}": version,
+            "lib/core": Path(f"/mnt/sw/app/latest/lib/core.{version}")})
+        return cluster.run_publisher_command("publish", source, f"--path=sw/app/{version}",
+                                             f"--symlink=sw/app/latest={version}", **run_options)
+
+    publish_release("v4")
+    publish_release("v5")
+    set_links(cluster, "sw/app/v1/lib/core=/mnt/sw/app/latest/lib/core.v5")
+    assert "/sw/app/v1/lib/core" in publish_release("v6", expected_exit_code=1).stderr

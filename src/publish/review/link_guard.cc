@@ -106,7 +106,7 @@ class BrokenLinkFinder {
         ZENITH_RETURN_IF_ERROR(CheckLink(path, *after, Scope::kWritten));
       }
       ZENITH_ASSIGN_OR_RETURN(const bool loses_names, MayLoseNames(path, before, after));
-      has_redirected_path_ |= loses_names && after != nullptr;
+      if (loses_names && after != nullptr) redirected_paths_.insert(path);
       if (suffix.empty() && loses_names) {
         removal_scopes_[path.back()].insert(path);
         removed_depth_ = std::max(removed_depth_, path.size());
@@ -367,7 +367,8 @@ class BrokenLinkFinder {
     if (child.is_symlink()) {
       if (search_ == LinkSearch::kWholeChange) ancestor_links_.emplace(path, child.symlink_target);
       // A distant link may enter the release through this one, as through `latest`.
-      if ((has_redirected_path_ || !uncompared_releases_.empty()) && HasRemovedName(path, child))
+      if ((!redirected_paths_.empty() || !uncompared_releases_.empty()) &&
+          HasRemovedName(path, child))
         removal_scopes_[child.name].insert(path);
       return CheckLink(path, child, scope);
     }
@@ -404,10 +405,29 @@ class BrokenLinkFinder {
     if (after >= LinkTarget::kFile && !resolver.HasShorterMatch(old_resolver)) return OkStatus();
     const bool was_intact =
         before >= (scope == Scope::kBelow ? LinkTarget::kDirectory : LinkTarget::kFile);
-    if (was_intact || (scope == Scope::kWritten && after == LinkTarget::kNothing)) {
-      description_ = DescribeBrokenLink(path, link);
-    }
+    if (!was_intact && (scope != Scope::kWritten || after != LinkTarget::kNothing))
+      return OkStatus();
+    ZENITH_ASSIGN_OR_RETURN(const bool names_own_release, NamesOwnRelease(path, link));
+    if (!names_own_release) description_ = DescribeBrokenLink(path, link);
     return OkStatus();
+  }
+
+  // A release that is installed with a prefix such as /sw/app/latest names its own files through
+  // that symlink. Returns whether `link` is one of those, and this change moves that symlink.
+  StatusOr<bool> NamesOwnRelease(const TreePath& path, const Entry& link) const {
+    if (!link.symlink_target.starts_with('/')) return false;
+    for (const TreePath& target : ListLexicalTargets(path, link.symlink_target)) {
+      for (size_t size = 1; size < std::min(path.size(), target.size()); ++size) {
+        if (!redirected_paths_.contains({target.begin(), target.begin() + size})) continue;
+        TreePath own_path = target;
+        own_path[size - 1] = path[size - 1];
+        if (!std::equal(path.begin(), path.begin() + size, own_path.begin())) continue;
+        ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry,
+                                change_.reader.LookUpPath(change_.after, own_path));
+        if (entry != nullptr && own_path != path) return true;
+      }
+    }
+    return false;
   }
 
   const TreeChange& change_;
@@ -423,7 +443,7 @@ class BrokenLinkFinder {
   size_t removed_depth_ = 0;
   std::map<TreePath, std::string> ancestor_links_;  // The targets of those of SearchAncestors.
   bool has_skipped_directory_ = false;
-  bool has_redirected_path_ = false;  // A name of `removal_scopes_` remains, with other content.
+  std::set<TreePath> redirected_paths_;  // They lose names, but remain with other content.
   std::optional<std::string> description_;
 };
 

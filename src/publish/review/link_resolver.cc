@@ -1,6 +1,7 @@
 #include "publish/review/link_resolver.h"
 
 #include <algorithm>
+#include <array>
 
 #include "catalog/tree_shape.h"
 #include "publish/tuning.h"
@@ -36,10 +37,7 @@ StatusOr<LinkTarget> LinkResolver::WalkNames(std::vector<std::string> names) {
                                    : child->symlink_target;
     const std::vector<std::string_view> components = SplitText(target, '/');
     names.insert(names.end(), components.rbegin(), components.rend());
-    if (target.starts_with('/')) {
-      return WalkAbsoluteTarget(std::move(names), target,
-                                ancestors.size() > 1 && !visit_ ? ancestors[1]->name : "");
-    }
+    if (target.starts_with('/')) return WalkAbsoluteTarget(std::move(names), target, ancestors);
   }
   if (!ancestors.back()->is_directory()) return LinkTarget::kFile;
   ZENITH_ASSIGN_OR_RETURN(const bool has_files,
@@ -49,18 +47,37 @@ StatusOr<LinkTarget> LinkResolver::WalkNames(std::vector<std::string> names) {
 
 StatusOr<LinkTarget> LinkResolver::WalkAbsoluteTarget(std::vector<std::string> names,
                                                       const std::string& target,
-                                                      const std::string& top_name) {
+                                                      std::span<const EntryPtr> ancestors) {
+  const std::string top_name = ancestors.size() > 1 && !visit_ ? ancestors[1]->name : "";
   const std::vector<std::string_view> components = SplitText(target, '/');
   for (size_t index = 0; index < components.size(); ++index, names.pop_back()) {
     if (!MayStartRepositoryPath(components, index, top_name)) continue;
     // A path that starts with a variable would match every tree.
     if (!visit_ && !top_name.empty() && HasVariable(components[index])) break;
+    if (!top_name.empty() && components[index] != top_name) {
+      ZENITH_ASSIGN_OR_RETURN(const bool is_in_image,
+                              IsPathInImage(ancestors, std::span(components).first(index + 1)));
+      if (is_in_image) continue;
+    }
     ZENITH_ASSIGN_OR_RETURN(const LinkTarget result, WalkNames(names));
     if (result == LinkTarget::kNothing || visit_) continue;
     if (result >= LinkTarget::kFile) matched_name_counts_[target] = components.size() - index;
     return result;
   }
   return LinkTarget::kOutsideRepository;
+}
+
+StatusOr<bool> LinkResolver::IsPathInImage(std::span<const EntryPtr> ancestors,
+                                           std::span<const std::string_view> names) const {
+  TreePath path;
+  for (const std::string_view name : names) {
+    if (IsValidName(name)) path.emplace_back(name);
+  }
+  for (const EntryPtr& ancestor : ancestors.subspan(1)) {
+    ZENITH_ASSIGN_OR_RETURN(const EntryPtr entry, reader_.LookUpPath(ancestor, path));
+    if (entry != nullptr) return true;
+  }
+  return false;
 }
 
 bool LinkResolver::HasShorterMatch(const LinkResolver& other) const {
@@ -72,7 +89,11 @@ bool LinkResolver::HasShorterMatch(const LinkResolver& other) const {
 
 bool MayStartRepositoryPath(std::span<const std::string_view> names, size_t index,
                             std::string_view top_name) {
-  return IsValidName(names[index]) && (index > 1 || top_name.empty() || names[index] == top_name);
+  constexpr auto kSystemDirectoryNames = std::to_array<std::string_view>(
+      {"alternatives", "bin", "etc", "include", "lib", "lib64", "libexec", "sbin", "usr"});
+  if (!IsValidName(names[index])) return false;
+  if (top_name.empty() || names[index] == top_name) return true;
+  return index > 1 && std::ranges::count(kSystemDirectoryNames, names[index - 1]) == 0;
 }
 
 void LinkResolver::VisitName(const std::vector<EntryPtr>& ancestors,

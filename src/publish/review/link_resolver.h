@@ -43,9 +43,14 @@ class LinkResolver {
   // Looks up `names`, the last one first, from the root.
   StatusOr<LinkTarget> WalkNames(std::vector<std::string> names);
   // `names` end with the components of the absolute `target`. The mount point is unknown, so this
-  // tries each suffix that MayStartRepositoryPath accepts, the longest first.
+  // tries each suffix that MayStartRepositoryPath accepts, the longest first. `ancestors` are the
+  // link's, from the root.
   StatusOr<LinkTarget> WalkAbsoluteTarget(std::vector<std::string> names, const std::string& target,
-                                          const std::string& top_name);
+                                          std::span<const EntryPtr> ancestors);
+  // Whether one of `ancestors` other than the root has the absolute path `names`, as the top of an
+  // image has the targets of its links.
+  StatusOr<bool> IsPathInImage(std::span<const EntryPtr> ancestors,
+                               std::span<const std::string_view> names) const;
   void VisitName(const std::vector<EntryPtr>& ancestors, const std::string& name) const;
 
   const TreeReader& reader_;
@@ -58,7 +63,8 @@ class LinkResolver {
 
 // Whether the path within the repository may start at `names[index]`, where `names` are the
 // components of an absolute target. `top_name` is the link's top-level directory, or "". A target
-// such as /bin/sh has no mount point before it, so it names no other top-level directory.
+// such as /bin/sh or /usr/bin/python has no mount point before its last names, so they are in no
+// other top-level directory.
 bool MayStartRepositoryPath(std::span<const std::string_view> names, size_t index,
                             std::string_view top_name);
 
