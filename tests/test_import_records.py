@@ -316,3 +316,29 @@ def test_moved_purged_files_cost_no_attempt_each(cluster, old, tree):  # noqa: F
     assert result.stderr.count("which is purged") == len(secrets)
     types = [body[REQUEST_TYPE_OFFSET:][:1] for body in requests]
     assert 0 < types.count(bytes([ABORT_REQUEST_TYPE])) < 15
+
+
+@pytest.mark.parametrize("later_event", ["allow", "publish", "purge"])
+def test_resumed_import_checks_its_checkpoints_for_purged_files(
+        cluster, old, tree, later_event):  # noqa: F811
+    cluster.publish({"core": "core v1"}, "copy")
+    if later_event != "purge":
+        cluster.run_publisher_command("purge", "copy/core")
+    old.publish(tree)
+    path = old.get_object_path(b"tool v3")
+    stored = old.files.pop(path)
+    options = ["--path=old", "--checkpoint-size=1"]
+    run_import(cluster, old, *options, expected_exit_code=1)
+    old.files[path] = stored
+    if later_event == "allow":
+        options.append("--allow=purged-content")
+    elif later_event == "publish":
+        cluster.publish({"core": "core v1"}, "copy", "--allow=purged-content")
+    else:
+        cluster.run_publisher_command("purge", "copy/core")
+    errors = run_import(cluster, old, *options).stderr
+    assert old.get_object_path(b"tool v1") not in list_downloads(old)[1]
+    if later_event == "purge":
+        assert 'omitting "/v1/lib/core", which is purged' in errors
+    else:
+        assert_is_imported(cluster, tree, "old")

@@ -297,6 +297,7 @@ class ImportPass {
                Quote(source.repository_name));
     std::optional<CatalogRef> old_root;
     std::set<std::string> stored_names;
+    bool has_outdated_checkpoints = false;
     ZENITH_RETURN_IF_ERROR(
         ReadRepository([&](const DraftStore& store, const ImportBase& base) -> Status {
           ZENITH_RETURN_IF_ERROR(CheckBase(base, source));
@@ -304,9 +305,10 @@ class ImportPass {
           ZENITH_ASSIGN_OR_RETURN(
               const std::set<Hash> purged_ids,
               ListPurgedContentIds(store.reader(), store.origin().base_manifest(), 0));
-          // The checkpoints of an earlier command may have omitted some.
-          source.has_purged_content = GetGuard().Allows(GuardRule::kPurgedContent) &&
-                                      !purged_ids.empty() && base.checkpoints == nullptr;
+          source.has_purged_content =
+              GetGuard().Allows(GuardRule::kPurgedContent) && !purged_ids.empty();
+          // An earlier command may have omitted files, or a later purge may have removed them.
+          has_outdated_checkpoints = !purged_ids.empty() && base.checkpoints != nullptr;
           if (base.source) old_root = {base.source->root_catalog};
           if (!IsDirectory(base.checkpoints.get())) return OkStatus();
           return store.reader().ListDirectory(*base.checkpoints, 0, [&](const Entry& entry) {
@@ -332,6 +334,7 @@ class ImportPass {
     }));
     const auto open_source = [&](const DraftStore& store) -> StatusOr<std::unique_ptr<Source>> {
       ZENITH_ASSIGN_OR_RETURN(SourceContext context, MakeContext(store, source));
+      context.base.has_outdated_checkpoints = has_outdated_checkpoints;
       for (const std::string& tag : step.tags)
         ZENITH_RETURN_IF_ERROR(CheckTagIsUnchanged(store.origin(), tag, plan_revision_));
       return OpenRevisionSource(std::move(context), {source.root_catalog});

@@ -17,6 +17,7 @@ struct Position {
   CatalogPtr old_catalog;
   const CatalogEntry* old_entry = nullptr;
   EntryPtr base;
+  bool is_in_checkpoint = false;  // An outdated checkpoint takes the place of the previous import.
 };
 
 SourceItem MakePublishedItem(Entry entry) {
@@ -95,6 +96,7 @@ class CatalogSource : public Source {
   StatusOr<Position> LocateChild(const Level& level, const std::string& name) const {
     const Position& parent = level.position;
     Position position{parent.path + '/' + name, parent.catalog, parent.old_catalog};
+    position.is_in_checkpoint = parent.is_in_checkpoint;
     position.old_entry = FindChild(level.old_children, name);
     if (position.old_entry != nullptr) {
       ZENITH_ASSIGN_OR_RETURN(position.base, context_.reader.LookUpPath(parent.base, {&name, 1}));
@@ -120,7 +122,12 @@ class CatalogSource : public Source {
     if (child.nested_catalog != nullptr) {
       ZENITH_ASSIGN_OR_RETURN(const EntryPtr tree,
                               FindImportedTree(*child.nested_catalog, position));
-      if (tree == nullptr)
+      if (tree != nullptr && tree != position.base && context_.base.has_outdated_checkpoints) {
+        position.old_entry = &child;
+        position.base = tree;
+        position.is_in_checkpoint = true;
+      }
+      if (tree == nullptr || position.is_in_checkpoint)
         return EnterCatalog(*child.nested_catalog, child.entry.name, std::move(position));
       SourceItem item = MakePublishedItem(*tree);
       item.entry.name = child.entry.name;

@@ -68,6 +68,8 @@ struct ImportBase {
   bool has_checkpoint_tag = false;
   bool has_checkpoint_directory = false;
   EntryPtr checkpoints;  // That directory if it is as an import has written it, or else null.
+  // The trees in `checkpoints` may lack purged files, so only their content can be reused.
+  bool has_outdated_checkpoints = false;
 };
 
 }  // namespace zenith::cvmfs
