@@ -86,3 +86,16 @@ Three alternating runs with three replicas on loopback, on a machine with other 
 
 All packs were recently hashed. A change that names older ones is confirmed [up to 2 s later](bugs/replica-confirms-decayed-pack.md), which was not timed. `profile delete`, and a `purge`
 that finds none to report, need a quorum. After a takeover, a change of the signing key [can need a review](bugs/thief-takes-over-without-review.md).
+
+## The fixes of limits and outages
+
+The main job on one worker of eight cores, 2 s after the publish: `bench/run successor --pair synthetic --variants 4 --seed 11 --files 190000 --lan-rtt-ms 2 --publish-delay 2`. The commits alternated on an idle machine.
+
+| | 4ff370ce | eee5e190 |
+|---|---|---|
+| Seen job, s | 4.4, 3.8, 3.8 | 3.9, 3.8, 3.5 |
+| The mount's CPU s | 19.8, 18.0, 18.1 | 19.5, 18.4, 17.0 |
+| Unseen job, s | 8.4, 8.4, 8.3 | 8.8, 8.9, 8.5 |
+| The mount's CPU s | 27.8, 26.6, 26.8 | 28.3, 28.0, 27.8 |
+
+So the unseen job takes about 5% longer. Which fix causes that was not examined.

@@ -224,6 +224,13 @@ def test_https_needs_a_trusted_certificate(cluster, https_replica, monkeypatch):
     wait_until(lambda: follower.get_revision() == 1, "the replica that follows over HTTPS")
 
 
+def test_mount_accepts_a_relative_certificate_path(cluster, https_replica, monkeypatch):
+    monkeypatch.chdir(https_replica.certificate.parent)
+    monkeypatch.setenv("SSL_CERT_FILE", https_replica.certificate.name)
+    mount = cluster.start_mount(sources=[https_replica])
+    assert (mount.path / "release/file").read_text() == "first"
+
+
 def test_ca_file_replaces_the_certificates_of_the_system(cluster, https_replica, tmp_path):
     system_directory, other_certificate = tmp_path / "certs", tmp_path / "other.pem"
     system_directory.mkdir()

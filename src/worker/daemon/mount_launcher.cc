@@ -9,6 +9,7 @@
 
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <filesystem>
 
@@ -44,6 +45,12 @@ void PrintWarning(int descriptor, std::string_view warning) {
 
 Status SuperviseMount(const LaunchOptions& options, const Handover& handover, SharedState& state,
                       const DaemonMain& daemon_main, std::function<void()> on_ready) {
+  // NOLINTBEGIN(concurrency-mt-unsafe): the process has one thread.
+  if (const char* path = std::getenv("SSL_CERT_FILE"); path != nullptr && *path != '\0') {
+    std::error_code error;
+    setenv("SSL_CERT_FILE", (std::filesystem::current_path(error) / path).c_str(), 1);
+  }
+  // NOLINTEND(concurrency-mt-unsafe)
   if (chdir("/") != 0) return ErrnoError(errno, "change the working directory to /");
   // The daemons and their brokers inherit the lock.
   const FileDescriptor lock = LockMountAsServed(handover.device_number);
