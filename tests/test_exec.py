@@ -249,6 +249,23 @@ def test_only_the_job_ends_with_a_command_that_is_killed_with_its_keeper(node, p
     wait_until(lambda: node.run(LIST_PROCESSES) == "")
 
 
+def test_orphaned_process_is_killed_although_its_main_thread_has_exited(node):
+    program = ("import ctypes, threading, time; "
+               "threading.Thread(target=time.sleep, args=[1000]).start(); "
+               "ctypes.CDLL(None).pthread_exit(0)")
+    node.write_script("job", f"/usr/bin/python3 -c '{program}' & "
+                      "until grep -q zombie /proc/$!/status; do sleep 0.1; done; "
+                      "echo $! >pid; touch waiting; wait")
+    job = node.start(f"setsid --wait {make_exec(node)} ./job >/dev/null 2>&1")
+    wait_until(lambda: (node.shared_directory / "waiting").exists())
+    task_directory = f"/proc/{(node.shared_directory / 'pid').read_text().strip()}/task"
+    assert len(node.run(f"ls {task_directory}").split()) == 2
+    process_ids = f"{find_caller_pid(node)} {node.run('pgrep zenith-keeper')}"
+    node.run(f"kill -STOP {process_ids}; kill -KILL {process_ids}")
+    job.communicate(timeout=TIMEOUT_SECONDS)
+    wait_until(lambda: len(node.run(f"ls {task_directory} 2>/dev/null || true").split()) < 2)
+
+
 @pytest.mark.parametrize("name", ["TERM", "KILL"])
 def test_signal_during_the_mounting_starts_no_job(node, name):
     def is_ended_by_signal():

@@ -18,7 +18,8 @@ The supervisor checks every second that the keeper exists. If not, it kills the 
 and ends the mount. That mount propagates nowhere, so those are the job's. It kills nothing if process 1 has the mount too, or if /proc is of another
 PID namespace.
 
-A process of the job that has left the mount behind, as in a container without it, is not found.
+A process of the job that has left the mount behind, as in a container without it, is not found. One whose main thread has exited is found through
+its other threads.
 
 ## Other options
 
@@ -27,4 +28,5 @@ containers often refuse.
 
 ## Tests
 
-`test_only_the_job_ends_with_a_command_that_is_killed_with_its_keeper` in tests/test_exec.py.
+`test_only_the_job_ends_with_a_command_that_is_killed_with_its_keeper` and `test_orphaned_process_is_killed_although_its_main_thread_has_exited` in
+tests/test_exec.py.

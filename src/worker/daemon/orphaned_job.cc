@@ -16,9 +16,20 @@ namespace {
 
 constexpr std::chrono::seconds kExitTimeout{10};
 
+// Returns the mountinfo of the first thread of `pid` that has one. An exited main thread has none.
+std::string ReadMountInfo(pid_t pid) {
+  std::string text = ReadProcessFile(pid, "mountinfo");
+  if (!text.empty()) return text;
+  const auto names = GetRealFileSystem().ListDirectory(fmt::format("/proc/{}/task", pid));
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (text.empty()) text = ReadProcessFile(pid, fmt::format("task/{}/mountinfo", name));
+  }
+  return text;
+}
+
 // Returns the ID of the first mount of `device_number` that `pid` has. No other namespace has it.
 std::optional<int> FindMountId(pid_t pid, dev_t device_number) {
-  const MountTable table = ParseMountTable(ReadProcessFile(pid, "mountinfo"));
+  const MountTable table = ParseMountTable(ReadMountInfo(pid));
   const auto found = std::ranges::find(table, device_number, &MountInfo::device_number);
   return found == table.end() ? std::nullopt : std::optional(found->id);
 }
