@@ -4,13 +4,16 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
 
-from harness import run_zenith, write_tree
+from harness import run_zenith, wait_until, write_tree
+from harness.cluster import sum_metric
 from harness.fault_relay import FaultRelay
 from test_mount_cache_faults import make_records_read_only
+from test_mount_memory import limited_mount, read_memory_statistic  # noqa: F401
 from test_mount_offline import PACKAGES, publish_and_wait_for_adoption
 from test_mount_preload import imitate_blocked_store
 from test_mount_reload import offline_mount_with_root_in_memory, read_in_job  # noqa: F401
@@ -95,3 +98,33 @@ def test_crash_in_an_outage_is_invisible_without_the_root_catalog_on_disk(
     """N4662"""
     os.kill(offline_mount_with_root_in_memory.get_status()["worker_pid"], signal.SIGKILL)
     assert read_in_job(offline_mount_with_root_in_memory) == "second"
+
+
+def test_locks_on_pages_preloaded_earlier_do_not_count_against_the_mount(
+        cluster, limited_mount):  # noqa: F811
+    """locked_pages_kill_mount"""
+    if len(os.sched_getaffinity(0)) < 2:
+        pytest.skip("a mount with one core does not preload")
+    file_bytes = 64 << 10
+    files = {f"{index:03}": f"{index:{file_bytes}}" for index in range(100)}
+    profile = "".join(f"0 {file_bytes} {file_bytes} {name}\n" for name in files)
+    files[".zenith-profiles/job"] = "zenith-profile 1\n" + profile
+    limited_mount.wait_for_revision(cluster.publish(files, "/app")["revision"])
+    run_zenith("run", limited_mount.path, "--", "sh", "-c", "cd $0; cat 000 001 002",
+               limited_mount.path / "app")
+    wait_until(lambda: sum_metric(run_zenith("status", limited_mount.path, "--metrics").stdout,
+                                  "zenith_mount_preloaded_bytes_total") > 3 << 20)
+    script = """
+import ctypes, glob, mmap, sys
+assert ctypes.CDLL(None).mlockall(2) == 0  # MCL_FUTURE
+mappings = []
+for path in glob.glob(sys.argv[1] + "/*"):
+    with open(path) as file:
+        mappings.append(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+print(len(mappings), flush=True)
+sys.stdin.read()
+"""
+    with subprocess.Popen([sys.executable, "-c", script, limited_mount.path / "app"], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline() == "100\n"
+        assert read_memory_statistic(limited_mount.cgroup, "unevictable") == 0
