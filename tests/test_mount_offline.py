@@ -165,6 +165,25 @@ def test_read_of_an_old_tree_is_renewed_beside_hundreds_of_other_trees(cluster):
         assert_files_become_readable_offline(cluster, mount, paths, "7" * len(paths))
 
 
+def test_job_on_a_revision_that_a_purge_has_rewritten_is_readable_offline(cluster):
+    cluster.start_origin()
+    cluster.publish({**PACKAGES, "package7/1.0/secret": "password" * 10}, "packages")
+    mount = cluster.start_mount("--no-prefetch")
+    tree = os.open(mount.path / ".zenith/revisions/1/packages", os.O_PATH)
+    try:
+        cluster.run_publisher_command("purge", "packages/package7/1.0/secret")
+        publish_and_wait_for_adoption(cluster, mount, {"file": ""}, "packages/package7/2.0")
+        publish_and_wait_for_adoption(cluster, mount, {"file": ""}, "packages/package2000/2.0")
+        paths = ["packages/package7/1.0/file", "packages/package2000/1.0/file"]
+        job = run_zenith("run", mount.path, "--revision", 1, "--", "cat",
+                         *(mount.path / path for path in paths))
+    finally:
+        os.close(tree)
+    assert job.stdout == "72000"
+    assert_files_become_readable_offline(
+        cluster, mount, [f".zenith/revisions/1/{path}" for path in paths], "72000")
+
+
 def test_file_that_is_read_from_a_copy_of_a_block_in_memory_is_cached(cluster):
     generator = random.Random(1)
     scripts = {f"script{index}": generator.randbytes(10_000) for index in range(30)}

@@ -1,6 +1,7 @@
 """A prefetch or a push is complete only once its data is on the cache disks."""
 
 import json
+import os
 import random
 import subprocess
 import threading
@@ -120,7 +121,8 @@ def test_push_to_a_full_disk_fails_and_is_repeated(cluster):
         proxy.stop()
 
 
-def test_prefetch_stores_the_blocks_of_its_revision_after_a_repack(cluster):
+def mount_repacked_release(cluster):
+    """Returns the mount and the files. Revision 3 has moved them, and it has cached revision 2."""
     files = {f"lib/file{index}": random.randbytes(30_000) for index in range(200)}
     cluster.start_origin()
     cluster.publish(files, "app")
@@ -131,6 +133,24 @@ def test_prefetch_stores_the_blocks_of_its_revision_after_a_repack(cluster):
                     "--no-start-packs")
     cluster.run_publisher_command("repack", "app")
     mount.wait_for_revision(3)
+    return mount, files
+
+
+def test_prefetch_does_not_select_the_revision_of_another_process(cluster):
+    mount, files = mount_repacked_release(cluster)
+    run_zenith("prefetch", mount.path / "app/lib/file1")
+    fetched_bytes = mount.get_status()["fetch"]["bytes"]
+    for name, content in files.items():
+        # `zenith prefetch` opens files with these flags.
+        descriptor = os.open(mount.path / ".zenith/revisions/2/app" / name,
+                             os.O_RDONLY | os.O_DIRECT | os.O_APPEND)
+        with open(descriptor, "rb", buffering=0) as file:
+            assert file.read(len(content)) == content
+    assert mount.get_status()["fetch"]["bytes"] - fetched_bytes < 30_000
+
+
+def test_prefetch_stores_the_blocks_of_its_revision_after_a_repack(cluster):
+    mount, files = mount_repacked_release(cluster)
     for revision in (3, 2):  # The shared inodes then have the old revision.
         assert read_files(mount.path / f".zenith/revisions/{revision}/app", files) == files
     run_zenith("prefetch", mount.path / "app")

@@ -81,6 +81,35 @@ def test_records_of_the_least_recently_used_tags_are_removed(cluster):
     assert run_tagged_job(mount.restart(), "nightly70").stdout == "content"
 
 
+def test_record_of_a_tag_in_use_outlasts_those_of_tags_that_are_used_once(cluster):
+    cluster.start_origin()
+    publish_tagged(cluster, "content")
+    names = [f"nightly{index}" for index in range(70)]
+    for name in names:
+        cluster.run_publisher_command("tag", name, 1)
+    mount = cluster.start_mount("--cache-size=8M")
+    for name in names:
+        assert run_tagged_job(mount).stdout == run_tagged_job(mount, name).stdout == "content"
+    mount.wait_for_revision(cluster.publish({"file": "later"}, "other")["revision"])
+    cluster.origin.stop()
+    assert run_tagged_job(mount).stdout == "content"
+
+
+def test_revision_that_a_purge_has_not_changed_resolves_offline(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": "cached"}, "app")
+    cluster.publish({"secret": "password" * 10, "file": ""}, "other")
+    mount = cluster.start_mount()
+    command = ["run", mount.path, "--revision", 1, "--", "cat", mount.path / "app/file"]
+    assert run_zenith(*command).stdout == "cached"
+    cluster.run_publisher_command("purge", "other/secret")
+    mount.wait_for_revision(3)
+    assert run_zenith(*command).stdout == "cached"
+    mount.wait_for_revision(cluster.publish({"file": "later"}, "later")["revision"])
+    cluster.origin.stop()
+    assert run_zenith(*command).stdout == "cached"
+
+
 def test_adopted_revision_resolves_offline_after_a_later_publish(cluster):
     cluster.start_origin()
     revision = cluster.publish({"file": "cached"}, "app")["revision"]

@@ -14,11 +14,12 @@ A read prefers whichever layout of a file is cached, but the new check of presen
 
 ## Fix
 
-The command names its revision to the daemon before it reads, and that user's warming reads use it. Storing every known layout was rejected, because it can
-double what must fit. Two simultaneous prefetches of one user, on revisions with different layouts, can still need further attempts.
+The command names its revision to the daemon before it reads, and that process's warming reads use it. Storing every known layout was rejected, because it can
+double what must fit. With one revision per user, simultaneous prefetches of different layouts overwrote each other's, and the longer one failed. That remains
+for callers that `/proc` does not show.
 
 Naming it through an early `store_metadata` failed: that command waits for a hung cache disk.
 
 ## Tests
 
-`test_prefetch_stores_the_blocks_of_its_revision_after_a_repack`.
+`test_prefetch_stores_the_blocks_of_its_revision_after_a_repack`, `test_prefetch_does_not_select_the_revision_of_another_process`.

@@ -117,6 +117,9 @@ class ClientImpl final : public Client {
   void RecordTreeUse(const ObjectRef& root) override {
     tracker_.catalog_renewer().RecordTreeUse(root);
   }
+  void RecordRewrittenTree(const ObjectRef& old_root, const ObjectRef& new_root) override {
+    tracker_.catalog_renewer().RecordRewrittenTree(old_root, new_root);
+  }
   void ScheduleCatalogRenewal(const ObjectRef& target_root) override {
     if (!IsOnline()) return;
     tracker_.catalog_renewer().ScheduleRenewal(target_root, writer_.GetStatistics().finished_bytes);

@@ -89,6 +89,8 @@ class Client {
 
   // Call for each request in the tree `root`. Never blocks.
   virtual void RecordTreeUse(const ObjectRef& /*root*/) {}
+  // Call when a job starts on a revision that a purge has given `new_root`, but gets `old_root`.
+  virtual void RecordRewrittenTree(const ObjectRef& /*old_root*/, const ObjectRef& /*new_root*/) {}
   // Call regularly. Makes what is cached under the used trees reachable from `target_root` too, in
   // the background. See CatalogRenewer.
   virtual void ScheduleCatalogRenewal(const ObjectRef& /*target_root*/) {}

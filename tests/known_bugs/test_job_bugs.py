@@ -1,12 +1,39 @@
 """The open bugs that fail or misreport jobs. Each test states the correct behaviour."""
 
 import os
+import subprocess
 
-from harness import run_zenith, wait_until
+from harness import ZENITH_BINARY, run_zenith, wait_until
 from harness.trees import write_tree
 from test_exec import LIST_PROCESSES, USER, find_caller_pid, make_exec, node  # noqa: F401
 from test_job_starts import READ, move_tag_to_new_revision, run_script
 from test_site_reports import get_usage, start_site
+
+
+def test_new_job_on_an_older_revision_does_not_find_a_purged_file(cluster):
+    cluster.start_origin()
+    cluster.publish({"secret": "password" * 10, "file": "content"}, "app")
+    mount = cluster.start_mount()
+    with subprocess.Popen([ZENITH_BINARY, "run", mount.path, "--", "sh", "-c", "echo; cat"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as running_job:
+        assert running_job.stdout.readline() == b"\n"
+        cluster.run_publisher_command("purge", "app/secret")
+        mount.wait_for_revision(2)
+        job = run_zenith("run", mount.path, "--revision", 1, "--", "ls", mount.path / "app")
+        assert job.stdout == "file\n"
+
+
+def test_cached_revision_resolves_offline_after_a_purge(cluster):
+    cluster.start_origin()
+    cluster.publish({"file": "cached"}, "app")
+    cluster.publish({"secret": "password" * 10, "file": ""}, "other")
+    mount = cluster.start_mount("--timeout=1s")
+    command = ["run", mount.path, "--revision", 1, "--", "cat", mount.path / "app/file"]
+    assert run_zenith(*command).stdout == "cached"
+    cluster.run_publisher_command("purge", "other/secret")
+    mount.wait_for_revision(cluster.publish({"file": "later"}, "later")["revision"])
+    cluster.origin.stop()
+    assert run_zenith(*command).stdout == "cached"
 
 
 def test_usage_omits_a_new_release_with_an_old_mtime_after_gc(cluster, tmp_path):

@@ -253,6 +253,12 @@ void CatalogRenewer::RecordTreeUse(const ObjectRef& root) {
   use_times_by_root_[root] = std::nullopt;
 }
 
+void CatalogRenewer::RecordRewrittenTree(const ObjectRef& old_root, const ObjectRef& new_root) {
+  const MutexLock lock(mutex_);
+  if (std::exchange(new_roots_by_old_root_[old_root], new_root) != new_root)
+    pending_roots_.insert(old_root);
+}
+
 void CatalogRenewer::ScheduleRenewal(const ObjectRef& target_root, uint64_t written_bytes) {
   std::vector<ObjectRef> expiring_roots = list_expiring_roots_();
   const MonotonicTime now = GetMonotonicTime();
@@ -276,24 +282,31 @@ void CatalogRenewer::ScheduleRenewal(const ObjectRef& target_root, uint64_t writ
       [this, target_root, expiring_roots] { RenewPendingRoots(target_root, expiring_roots); });
 }
 
+bool CatalogRenewer::RenewRoot(const ObjectRef& old_root, const ObjectRef& new_root) {
+  Renewal renewal = {old_root, new_root};
+  RunSynchronously(FetchPriority::kDemand, [&](LoadContext& loads) {
+    return renewal.RunAttempt(catalogs_, loads);
+  }).IgnoreError();
+  if (renewal.has_moved_cached_file || renewal.is_over_limit) keep_root_(old_root);
+  return !renewal.has_transient_failure &&
+         (!renewal.is_over_limit ||
+          CachedFileRenewal(catalogs_, is_stopping_, /*migrates_content=*/false)
+              .Run(old_root, new_root));
+}
+
 void CatalogRenewer::RenewPendingRoots(const ObjectRef& target_root,
                                        const std::vector<ObjectRef>& expiring_roots) {
   const Duration start_cpu_time = GetThreadCpuTime();
   MutexLock lock(mutex_);
   const std::set<ObjectRef> roots = std::exchange(pending_roots_, {});
+  const std::map<ObjectRef, ObjectRef> new_roots_by_old_root = new_roots_by_old_root_;
   lock.unlock();
   std::set<ObjectRef> incomplete_roots;
   for (const ObjectRef& root : roots) {
     if (is_stopping_) return;
-    Renewal renewal = {root, target_root};
-    RunSynchronously(FetchPriority::kDemand, [&](LoadContext& loads) {
-      return renewal.RunAttempt(catalogs_, loads);
-    }).IgnoreError();
-    if (renewal.has_moved_cached_file || renewal.is_over_limit) keep_root_(root);
-    if (renewal.has_transient_failure ||
-        (renewal.is_over_limit &&
-         !CachedFileRenewal(catalogs_, is_stopping_, /*migrates_content=*/false)
-              .Run(root, target_root)))
+    const auto rewritten = new_roots_by_old_root.find(root);
+    if (!RenewRoot(root, target_root) ||
+        (rewritten != new_roots_by_old_root.end() && !RenewRoot(root, rewritten->second)))
       incomplete_roots.insert(root);
   }
   std::vector<ObjectRef> migrated_roots;

@@ -32,6 +32,9 @@ class CatalogRenewer {
 
   // Call whenever a program may cache something under `root`. Never blocks.
   void RecordTreeUse(const ObjectRef& root);
+  // A purge has replaced `old_root` with `new_root` in one revision, which jobs still read through
+  // `old_root`. It is renewed towards `new_root` too, since a later mount gets that. Never blocks.
+  void RecordRewrittenTree(const ObjectRef& old_root, const ObjectRef& new_root);
 
   // Call regularly while a source answers. Renews towards `target_root` in the background: from the
   // roots of incomplete renewals, and from the recently used ones
@@ -39,6 +42,8 @@ class CatalogRenewer {
   void ScheduleRenewal(const ObjectRef& target_root, uint64_t written_bytes);
 
  private:
+  // Returns false if no source answered. Blocks.
+  bool RenewRoot(const ObjectRef& old_root, const ObjectRef& new_root);
   void RenewPendingRoots(const ObjectRef& target_root,
                          const std::vector<ObjectRef>& expiring_roots);
 
@@ -51,6 +56,8 @@ class CatalogRenewer {
   std::set<ObjectRef> pending_roots_ ABSL_GUARDED_BY(mutex_);
   // The first ScheduleRenewal after the last use, or nullopt before it.
   std::map<ObjectRef, std::optional<MonotonicTime>> use_times_by_root_ ABSL_GUARDED_BY(mutex_);
+  // See RecordRewrittenTree. One element per such tree that a job has started on.
+  std::map<ObjectRef, ObjectRef> new_roots_by_old_root_ ABSL_GUARDED_BY(mutex_);
   // The expiring roots whose moved files have been fetched.
   std::set<ObjectRef> migrated_roots_ ABSL_GUARDED_BY(mutex_);
   std::optional<ObjectRef> last_new_root_ ABSL_GUARDED_BY(mutex_);  // Of RenewCatalogs.

@@ -11,6 +11,7 @@
 #include "worker/privilege/broker_client.h"
 #include "worker/privilege/credentials.h"
 #include "worker/vfs/covered_files.h"
+#include "worker/vfs/file_reader.h"
 
 namespace zenith {
 namespace {
@@ -130,7 +131,7 @@ StatusOr<nlohmann::json> ControlServer::RunCommand(const nlohmann::json& command
   if (name == "status") return GetStatus(node, caller);
   if (name == "metrics") return nlohmann::json{{"metrics", SerializeMetrics()}};
   if (name == "begin_warming") {
-    context_.warmed_revisions().Insert(caller.uid, node.revision, /*cost=*/1);
+    context_.warmed_revisions().Insert(GetWarmerKey(caller), node.revision, /*cost=*/1);
     return nlohmann::json::object();
   }
   if (name == "store_metadata") {
@@ -243,6 +244,12 @@ StatusOr<nlohmann::json> ControlServer::PinRevision(const nlohmann::json& comman
       .is_tree_genuine = [&](uint64_t number) { return IsTreeGenuine(number, user_id); }};
   ZENITH_ASSIGN_OR_RETURN(const ResolvedTag selected,
                           SelectJobRevision(context_.client(), mount, request));
+  // The job gets the root with which the inode table knows its revision.
+  for (const Revision& known : context_.table().ListRevisions()) {
+    if (known.number == selected.revision.number && IsResolved(known) &&
+        IsResolved(selected.revision) && known.root != selected.revision.root)
+      context_.client().RecordRewrittenTree(known.root, selected.revision.root);
+  }
   return nlohmann::json{{"revision", selected.revision.number}, {"warning", selected.warning}};
 }
 

@@ -66,9 +66,13 @@ Status MountStateStore::SaveTagRecord(std::string_view name,
   return OpenTrustStore(path).Save(manifest);
 }
 
+uint64_t MountStateStore::GetMaxTagRecordCount() const {
+  return std::clamp(options_.cache_bytes / kCacheBytesPerTagRecord, kMinTagRecordCount,
+                    kMaxTagRecordCount);
+}
+
 Status MountStateStore::PruneTagRecords(const std::string& directory) const {
-  const uint64_t max_count = std::clamp(options_.cache_bytes / kCacheBytesPerTagRecord,
-                                        kMinTagRecordCount, kMaxTagRecordCount);
+  const uint64_t max_count = GetMaxTagRecordCount();
   ZENITH_ASSIGN_OR_RETURN(const auto names, file_system_->ListDirectory(directory + "/tags"));
   if (names.size() < max_count) return OkStatus();
   struct Record {

@@ -76,8 +76,9 @@ class MountStateStore {
   Status CheckFollowedRecord() const { return followed_writer_.CheckCacheRecord(); }
 
   // Records that the tag `name` has last resolved under `manifest`. If there are too many records,
-  // it removes those of the tags that jobs have used least recently.
+  // it keeps the three quarters of GetMaxTagRecordCount that were saved last.
   Status SaveTagRecord(std::string_view name, const VerifiedManifest& manifest) const;
+  uint64_t GetMaxTagRecordCount() const;
   // Returns the newest record of the tags `names` that `adopted` does not void. That of the
   // repository's first mount serves only if this mount has none.
   std::optional<VerifiedManifest> LoadTagRecord(std::span<const std::string_view> names,

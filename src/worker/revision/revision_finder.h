@@ -51,8 +51,9 @@ class RevisionFinder {
   // By `job_user_id`, so that no job waits for another user's refreshes or mistyped names.
   LruCache<std::optional<uint32_t>, std::shared_ptr<RefreshLimiter>> limiters_
       ABSL_GUARDED_BY(mutex_){256};
-  RecentSet<Hash> saved_records_ ABSL_GUARDED_BY(mutex_){
-      256};  // Hashes of a manifest and a tag name.
+  // Hashes of a manifest and a tag name. They are fewer than the records that a pruning keeps, so
+  // the record of a tag in use is saved again before it can be removed.
+  RecentSet<Hash> saved_records_ ABSL_GUARDED_BY(mutex_){state_.GetMaxTagRecordCount() / 4};
   // What FindTagOffline has found in older indexes, while `offline_manifest_` was the adopted one.
   std::map<uint64_t, Revision> offline_revisions_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const VerifiedManifest> offline_manifest_ ABSL_GUARDED_BY(mutex_);

@@ -31,7 +31,11 @@ void RevisionLog::StartLoad() {
 void RevisionLog::AddRecord(uint64_t slot, const Record& record) {
   const MutexLock lock(mutex_);
   const Record stored = records_by_slot_[slot];
-  if (stored.revision == record.revision) return;
+  // FindRevision needs a lookup from after the last purge, even if the root is unchanged.
+  const bool is_outdated_lookup =
+      slot >= kSlotCount && stored.manifest != nullptr &&
+      stored.manifest->manifest.purge_revision != record.manifest->manifest.purge_revision;
+  if (stored.revision == record.revision && !is_outdated_lookup) return;
   KeepIfRewritten(stored, record);
   SetSlot(slot, record);
 }

@@ -4,7 +4,10 @@
 
 #include <memory>
 
+#include "base/process.h"
+#include "base/text.h"
 #include "worker/content/file_reader.h"
+#include "worker/fuse/thread_inspection.h"
 #include "worker/preload/content_counters.h"
 #include "worker/vfs/sparse_file.h"
 #include "worker/vfs/tuning.h"
@@ -135,6 +138,12 @@ Status ReadPublishedFile(MountContext& context, const Request& request, const No
 
 }  // namespace
 
+uint64_t GetWarmerKey(const fuse_in_header& caller) {
+  const std::string status = ReadProcessFile(caller.pid, "status");
+  return uint64_t{caller.uid} << 32 |
+         ParseUint64(GetProcessStatusField(status, "Tgid")).value_or(0);
+}
+
 // The key covers the content hash, so an inode never yields the bytes of another version.
 StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
                                  const Revision& revision, const TreeReader& reader) {
@@ -256,7 +265,7 @@ Status ReadFileContent(MountContext& context, const Request& request, const Node
   };
   // `zenith prefetch` checks for the blocks of its own revision, whichever others are cached.
   if (const std::optional<Revision> warmed =
-          IsWarmingRead(request) ? context.warmed_revisions().Find(request.header().uid)
+          IsWarmingRead(request) ? context.warmed_revisions().Find(GetWarmerKey(request.header()))
                                  : std::nullopt) {
     const StatusOr<EntryPtr> file = FindFileEntry(context, node, *warmed, call.reader());
     const Status status = file.ok() ? read_file(*file, *warmed) : file.status();

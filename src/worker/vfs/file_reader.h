@@ -15,6 +15,9 @@ inline Status AcceptAnyFile(const Entry& /*file*/, const TreeReader& /*cache_rea
   return OkStatus();
 }
 
+// Identifies the user and the process of `caller`, or only the user if /proc does not show it.
+uint64_t GetWarmerKey(const fuse_in_header& caller);
+
 // Returns kNotFound unless `revision` holds the file `node`.
 StatusOr<EntryPtr> FindFileEntry(const MountContext& context, const Node& node,
                                  const Revision& revision, const TreeReader& reader);

@@ -85,8 +85,8 @@ class MountContext {
   ListingPreloader& listing_preloader() { return listing_preloader_; }
   // Counts the attempts at reads with kCacheWarmingOpenFlags.
   std::atomic<uint64_t>& warming_read_count() { return warming_read_count_; }
-  // The revision that each user's last `zenith prefetch` has named. Its reads name none.
-  LruCache<uint32_t, Revision>& warmed_revisions() { return warmed_revisions_; }
+  // The revision that each `zenith prefetch` has named, by GetWarmerKey. Its reads name none.
+  LruCache<uint64_t, Revision>& warmed_revisions() { return warmed_revisions_; }
 
  private:
   Client& client_;
@@ -101,7 +101,7 @@ class MountContext {
   ListingPreloader listing_preloader_{&preloader_};
   NegativeCache negatives_{&table_, &channel_, GetKernelRelease()};
   std::atomic<uint64_t> warming_read_count_ = 0;
-  LruCache<uint32_t, Revision> warmed_revisions_{/*capacity=*/256};
+  LruCache<uint64_t, Revision> warmed_revisions_{/*capacity=*/256};
 };
 
 // The result refers to the path of `node`.
