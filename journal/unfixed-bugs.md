@@ -67,6 +67,8 @@ after 256 later publishes, which five attempts did not reproduce.
 
 - A crash of the daemon loses its queued cache writes, while the kernel keeps those pages. A reload writes them first.
 - A tag that no job has used does not resolve offline without a prefetch. The only fix found makes every worker fetch the revision index at every publish.
+- An older revision that no job has used since a purge can fail offline. Every worker would have to fetch the rewritten roots of all its logged revisions at each purge. Not tried.
+- A new job gets the tree from before a purge while the inode table knows that revision, because `/.zenith/revisions/N` is one directory for all jobs. A fix needs a second name for the rewritten tree. Not tried.
 - A crash in an outage loses a root catalog that the cache could not store. Shared memory would have to hold every catalog since the disk failed.
 - By the code, a redacted catalog is found again after a reload in an outage only if the revision index of the adopted manifest is cached.
 - Eight jobs of 100,000 traced files get the daemon killed under 256 MiB. [Two attempts](mount-bounds.md#several-large-jobs-under-256-mib) did not end that.
