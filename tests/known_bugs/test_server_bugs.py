@@ -1,5 +1,7 @@
 """The open bugs of the origin, the replicas and purges. Each test states the correct behaviour."""
 
+import json
+import random
 import subprocess
 
 from harness import run_zenith
@@ -33,3 +35,15 @@ def test_tag_mount_reads_on_after_the_origin_has_lost_a_purge(cluster):
     cluster.origin.start()
     publish(cluster, "later")
     assert subprocess.check_output(["cat", mount.path / "app/tool"], timeout=60) == b"kept" * 1000
+
+
+def test_gc_reports_the_dead_space_of_partly_used_blocks(cluster):
+    generator, file_size = random.Random(1), 2000
+    files = {f"{index:03}": generator.randbytes(file_size) for index in range(200)}
+    removed_paths = [f"app/{name}" for name in list(files)[::2]]
+    cluster.start_origin()
+    cluster.publish(files, "app")
+    cluster.run_publisher_command("rm", *removed_paths)
+    result = cluster.run_publisher_command("gc", "--keep=0", "--grace=0", "--json")
+    dead_bytes = json.loads(result.stdout)["dead_bytes_in_live_packs"]
+    assert dead_bytes > len(removed_paths) * file_size / 2

@@ -12,10 +12,13 @@ import types
 from harness import find_free_port, run_zenith, wait_until
 from harness.repositories import find_largest_object
 from harness.third_party import run_nginx
+from harness.traces import list_reads, post_report
 from history.conftest import start_relay  # noqa: F401
 from history.test_freshness import short_lifetime_cluster  # noqa: F401
 from test_nginx_lock import run_nginx_route
 from test_purge_at_sites import CONTENT
+from test_site_caches import https_replica  # noqa: F401
+from test_site_reports import run_sites, start_site, wait_for_site
 from test_task_limits import restart_in_cgroup
 
 
@@ -111,3 +114,32 @@ def test_proxy_at_its_task_limit_resolves_the_name_of_a_new_replica(cluster, tmp
                    "--key", cluster.trust_key.with_suffix(".key"))
         wait_until(lambda: fetch_status(named_url) != 403, "the new list of replicas")
         assert fetch_status(named_url) == 200
+
+
+def test_wait_accepts_a_push_that_precedes_the_latest_32(cluster):
+    def push_releases(releases):
+        for release in releases:
+            post_report(cluster.origin, list_reads(release, {"bin/tool": release}), proxy)
+        wait_for_site(cluster, "site", lambda site: set(releases) <= {
+            push["release"] for push in site["pushes"] if push["state"] == "complete"})
+
+    cluster.start_origin()
+    first_release, *later_releases = [f"/app{index}/1.0" for index in range(33)]
+    for release in (first_release, *later_releases):
+        cluster.publish({"bin/tool": release}, release)
+    proxy = start_site(cluster, "site")
+    push_releases([first_release])
+    run_sites(cluster, "--wait", f"--pushed={first_release}")
+    push_releases(later_releases)
+    run_sites(cluster, "--wait", f"--pushed={first_release}", "--timeout=3s")
+
+
+def test_automatic_proxy_uses_https_proxy_for_an_https_replica(
+        cluster, https_replica, monkeypatch):  # noqa: F811
+    for name in ("http_proxy", "no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(name, raising=False)
+    proxy = cluster.start_proxy(allowed=[https_replica])
+    monkeypatch.setenv("https_proxy", proxy.url)
+    monkeypatch.setenv("SSL_CERT_FILE", str(https_replica.certificate))
+    mount = cluster.start_mount("--proxy=auto", sources=[https_replica], proxies=[])
+    assert [item["url"] for item in mount.get_status()["proxies"]] == [proxy.url]
