@@ -32,9 +32,7 @@ on a second run; the cause of its failure was not examined. Eight failures are t
 | A purged file on the origin in two runs of a rolling upgrade | Three causes of that symptom are fixed. None is proven to be the one. |
 | Warm reads through a long-lived overlay before Linux 6.5 | [Its mount counts as a use](bugs/usage-misses-overlay.md). |
 | A renamed machine without its cache and `/var/tmp` | [It equals a new container](bugs/N602-shared-home-blocks-offline-mount.md#why-the-rest-has-no-fix). |
-
-The rows that the known issues mark with † have no test. Neither have the slow vote after a replica's crash, `ENOMEM` and `ESTALE` around a switch, and a cached file
-after 256 later publishes, which five attempts did not reproduce.
+| Dead space in the `gc` report | `repack` finds the used part of a block by downloading and compressing it. `gc` counts whole blocks. Nothing was built. |
 
 ## Failures around switches and mounts
 
@@ -44,13 +42,38 @@ after 256 later publishes, which five attempts did not reproduce.
 | `ESTALE` under Yama or overlayfs, or for a watch on a user's mount | The daemon cannot tell whether the kernel will repeat the call, and overlayfs never repeats it. Answering instead could join two revisions. Nothing was built. |
 | A hung overlay that is unrelated to Zenith stops job starts | The mount table names layers only by the paths of their time, so only [a lookup](bugs/N4761-hung-overlay-blocks-jobs.md) shows that none is live. Nothing was built. |
 | Mount commands that share no lock can all fail | A command cannot tell which mount of a stack is its own, because `fusermount3` returns no mount ID. It was not reproduced, and nothing was built. |
+| Callers outside the PID namespace postpone a switch | [A marker request](bugs/busy-jobs-postpone-switch.md#other-options) would cost a process for each sample. |
+| Over 4,000 threads take all background requests | [A read of one page may be synchronous](bugs/many_users_block_cached_reads.md), so it cannot be refused. |
+| Jobs stop after a lost tag move that follows a withdrawal | [Fixed in part](bugs/lost-move-after-withdrawal-stops-jobs.md). |
+| Pods with `hostUsers: false` | The daemon does not offer `FUSE_ALLOW_IDMAP`. Nothing was built. The test makes the ID-mapped mount itself; no such pod was run. |
+| `$https_proxy` | [It needs a tunnel](bugs/no-proxy-ignores-networks.md), which workers do not have. |
 
-## Failures at sites
+## Failures at sites and servers
 
 | Bug | State |
 |---|---|
 | A proxy at its task limit resolves no name | Each lookup takes a new thread, since it cannot be cancelled. A thread reserved in every process was not built. |
 | Misses on a slow WAN take all connections of a proxy | [Ending them would fail their reads](bugs/long-polls-block-all-reads.md#still-open). |
+| A wait for a push beyond a proxy's latest 32 | A site report has no more. The command now names that cause. |
+| No takeover behind a sibling or a mirror | Ignoring siblings [caused endless takeovers](bugs/chained-replicas-cause-endless-takeovers.md). [The case of the mirror](bugs/restarted-replicas-never-lose-origin.md#open) was not attempted. |
+
+## Open bugs without a test
+
+Expected failures are strict, so a test that passes now and then would fail CI.
+
+| Bug | Why it has no test |
+|---|---|
+| The daemon is killed under several large jobs | The kills depend on timing, and a run needs 800,000 files. |
+| `ENOMEM` around a switch | No test can stop a thread between the two steps. It showed once in 20 switches. |
+| `ESTALE` or `ENOENT` around a switch | No deterministic trigger is known. |
+| Simultaneous mount commands | It is a race that was never reproduced. |
+| The slow vote after a replica's crash | Only a repository of full size shows the delay. |
+| A replica's `gc` during a long import | The import must last over an hour. The other trigger, a mirror as the only upstream, has a test. |
+| A switch that outside callers postpone | The queue must not be empty once in 2 s, which depends on scheduling. |
+| Over 4,000 waiting threads | It was found in the code, and a test with that many threads would not be short. |
+| Writes that a slow cache disk cannot take | None was written. The loss of the queue in a crash has a test. |
+| The other rows that the known issues mark with † | They were not reproduced. |
+| The other delays and excess transfers at sites and servers | None was written. Most show only in times or at full size. |
 
 ## Regressions that were kept
 
@@ -80,5 +103,3 @@ after 256 later publishes, which five attempts did not reproduce.
 - A publish that a guard refuses after the upload leaves its content on the servers until `gc`.
 - A reload ignores `allow-other` in the configuration file.
 - A transaction whose base revision a takeover has dropped is told to rebase, and is then refused.
-- `fill_from_sibling_starves_readers` passed in its last runs. It stays listed, because no test of the project shows a fix.
-- The expected failures are not strict.
