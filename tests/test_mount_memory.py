@@ -1,10 +1,12 @@
 """The kernel never kills a mount for exceeding its cgroup's memory limit."""
 
+import io
 import mmap
 import os
 import random
 import subprocess
 import sys
+import tarfile
 import time
 from pathlib import Path
 
@@ -80,6 +82,21 @@ def test_walk_of_more_files_than_a_table_under_ulimit_holds(cluster, tmp_path):
     walk = subprocess.run("du -a | wc -l", shell=True, text=True, capture_output=True,
                           cwd=mount.start().path / "nightly", timeout=10 * TIMEOUT_SECONDS)
     assert (walk.stdout, walk.stderr) == (f"{8 * (len(names) + 101) + 1}\n", "")
+
+
+def test_replacement_of_a_release_whose_decoded_catalogs_exceed_the_limit(cluster, limited_mount):
+    def publish_release(content):
+        archive_path = cluster.directory / "release.tar"
+        with tarfile.open(archive_path, "w", format=tarfile.USTAR_FORMAT) as archive:
+            for index in range(120_000):
+                member = tarfile.TarInfo(f"{index // 20_000}/{index // 200}/{index:060}")
+                member.size = len(content) if index % 100 == 0 else 0
+                archive.addfile(member, io.BytesIO(content))
+        limited_mount.wait_for_revision(cluster.publish(archive_path, "/nightly")["revision"])
+
+    for content in (b"first", b"second"):
+        publish_release(content)
+        run_zenith("run", limited_mount.path, "--", "du", "-s", limited_mount.path / "nightly")
 
 
 def test_jobs_that_read_more_than_the_limit(cluster, limited_mount):

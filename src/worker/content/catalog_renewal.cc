@@ -48,21 +48,13 @@ class RenewalAttempt {
     const EntryPtr old_entry = TakeResult(old_reader_.LoadRoot(old_root));
     const EntryPtr new_entry = TakeResult(new_reader_.LoadRoot(new_root));
     if (old_entry != nullptr && new_entry != nullptr)
-      changes_.push_back({old_entry->listing, new_entry});
-    while (!changes_.empty()) {
-      for (const Change& change : std::exchange(changes_, {})) VisitChange(change);
-    }
+      VisitChange(*old_entry->listing, *new_entry, /*depth=*/0);
     return is_pending_ ? MakePendingError() : OkStatus();
   }
 
   bool has_moved_cached_file() const { return has_moved_cached_file_; }
 
  private:
-  struct Change {
-    ListingPtr old_listing;  // Of a directory, or of one of its shards.
-    EntryPtr new_directory;
-  };
-
   // Returns null for an error.
   template <typename Pointer>
   Pointer TakeResult(StatusOr<Pointer> result) {
@@ -70,20 +62,23 @@ class RenewalAttempt {
     return std::move(result).value_or(nullptr);
   }
 
-  void VisitChange(const Change& change) {
-    const std::vector<Shard>& new_shards = change.new_directory->listing->shards();
-    for (const Shard& shard : change.old_listing->shards()) {
+  // `old_listing` is that of a directory, or of one of its shards. The walk is depth-first, because
+  // the decoded catalogs that it holds are outside the memory budget.
+  void VisitChange(const Listing& old_listing, const Entry& new_directory, size_t depth) {
+    if (depth == kMaxVisitedDepth) return;
+    const std::vector<Shard>& new_shards = new_directory.listing->shards();
+    for (const Shard& shard : old_listing.shards()) {
       if (std::ranges::count(new_shards, shard.catalog, &Shard::catalog) != 0) continue;
       if (ListingPtr listing = TakeResult(old_reader_.LoadShard(shard)))
-        changes_.push_back({std::move(listing), change.new_directory});
+        VisitChange(*listing, new_directory, depth);
     }
-    for (const Entry& old_entry : change.old_listing->entries()) {
-      EntryPtr new_entry = TakeResult(new_reader_.LookUp(*change.new_directory, old_entry.name));
+    for (const Entry& old_entry : old_listing.entries()) {
+      EntryPtr new_entry = TakeResult(new_reader_.LookUp(new_directory, old_entry.name));
       has_moved_cached_file_ |=
           IsMovedFile(old_entry, new_entry) && catalogs_.HasCachedContent(old_entry);
       if (old_entry.is_directory() && new_entry != nullptr && new_entry->is_directory() &&
           *old_entry.listing != *new_entry->listing) {
-        changes_.push_back({old_entry.listing, std::move(new_entry)});
+        VisitChange(*old_entry.listing, *new_entry, depth + 1);
       }
     }
   }
@@ -91,7 +86,6 @@ class RenewalAttempt {
   const CatalogStore& catalogs_;
   const TreeReader old_reader_;
   const TreeReader new_reader_;
-  std::vector<Change> changes_;
   bool is_pending_ = false;
   bool has_moved_cached_file_ = false;
 };
