@@ -27,13 +27,26 @@ first loss completed a "saturation". That is why only one of the two proxies sta
 
 ## Fix
 
-1. Only samples whose bytes took over two round trips lower the estimate.
-2. A slow verdict expires after 12 samples with prompt answers, and after twice as many each time that it returns.
+1. Only samples whose bytes took over two round trips lower the estimate. The round trip is the recent minimum, since the average includes the link's queue.
+2. A slow verdict expires after 12 samples with prompt answers, and after twice as many each time that it returns. The estimate and the rate limit stay, and the verdict returns after four delayed samples without a rise.
 3. Samples from before 10 s of idleness are dropped.
 
-**Cost:** on a link that really is slow, each expiry lets about 4 MB of speculation compete with readers. With a lifetime of 4 samples, a job of 400 files behind 20 Mbit/s took 5.8 to 6.5 s instead of 4.3 to 4.9. With 12, it ended
-before the first expiry, in 4.4 to 4.7 s. A longer job pays about 2 s after 3, 9 and 21 s of prompt answers, and then about every 48 s; that was not measured.
+**Cost:** on a link that really is slow, each expiry lets speculation compete with readers. With a lifetime of 4 samples, a job of 400 files behind 20 Mbit/s took 5.8 to 6.5 s instead of 4.3 to 4.9. With 12, it ended
+before the first expiry, in 4.4 to 4.7 s.
+
+**A regression,** found by a model that reviewed the fix. The first version used the average round trip, and its expiry raised the estimate to that of a fast link and dropped the rate limit. Readers read random files of 12 KB for 25 s,
+at 100 ms, from packs of 64 KiB. These are single runs on a loaded machine, which give the retransmitted share, files per second and p99 of a read.
+
+| Link and readers | 4ff370ce | First version | Now |
+|---|---|---|---|
+| 2 Mbit/s, 32 | 7.8%, 2.8, 22 s | 33.6%, 2.8, 22 s | 6.7%, 3.1, 18 s |
+| 5 Mbit/s, 1 | 0.6%, 4.6, 0.5 s | 22.4%, 4.2, 2.0 s | 3.7%, 4.1, 1.6 s |
+| 5 Mbit/s before a proxy, 32 | 5.0%, 10.1, 6.5 s | 19.7%, 9.6, 7.7 s | 6.4%, 9.4, 7.8 s |
+| 10 Mbit/s before a proxy, 4 | 0.7%, 24.4, 0.6 s | 9.4%, 16.1, 2.5 s | 4.3%, 18.4, 1.6 s |
+
+So a few readers with small misses still lose 10 to 25% to speculation. On the fast link, hints for 64 MiB take 1.0 s after a loss of 2 or 4%, and 6.2 s after 12%, where the first version took 4.3 s.
+A proxy that also uses a much nearer upstream takes that one's round trip, so by the code neither rule helps its far link.
 
 ## Tests
 
-Four tests of `LinkEstimatorTest` in src/fetch/link_scheduler_test.cc.
+`LinkEstimatorTest` in src/fetch/link_scheduler_test.cc.

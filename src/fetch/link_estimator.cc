@@ -27,8 +27,9 @@ constexpr double kMinRise = 1.25;
 constexpr double kLimitGrowth = 1.02;
 constexpr double kLimitReduction = 0.8;
 constexpr Duration kDelayResolution = milliseconds(10);
-// On a link that really is slow, each expiry lets speculation compete with readers for five
-// samples. So the lifetime of the verdict doubles, up to about a minute of use.
+// On a link that really is slow, each expiry lets speculation compete with readers for
+// kProbeSampleCount samples. So the lifetime of the verdict doubles, up to about a minute of use.
+constexpr size_t kProbeSampleCount = 4;
 constexpr size_t kInitialSlowSampleCount = 12;
 constexpr size_t kMaxLifetimeDoublings = 4;
 
@@ -56,11 +57,12 @@ void LinkEstimator::RecordPeriod(const LinkSample& period, MonotonicTime now) {
   if (samples_.front().duration <
       std::clamp(round_trip_time() * 5 / 2, kMinSampleTime, kMaxSampleTime))
     return;
+  const double previous_rate = bytes_per_second_;
   EvaluateSamples(now);
-  ExpireSlowRate();
+  UpdateProbe(previous_rate, now);
   std::shift_right(samples_.begin(), samples_.end(), 1);
   samples_.front() = {};
-  is_slow_ = bytes_per_second_ < GetMinFastBytesPerSecond();
+  is_slow_ = remaining_probe_count_ == 0 && bytes_per_second_ < GetMinFastBytesPerSecond();
 }
 
 double LinkEstimator::GetMinFastBytesPerSecond() const {
@@ -69,20 +71,26 @@ double LinkEstimator::GetMinFastBytesPerSecond() const {
 
 bool LinkEstimator::IsLatencyBound(const LinkSample& sample) const {
   return sample.delay_byte_seconds < static_cast<double>(sample.received_bytes) *
-                                         ToSeconds(2 * round_trip_time() + kDelayResolution);
+                                         ToSeconds(2 * base_round_trip_time_ + kDelayResolution);
 }
 
-void LinkEstimator::ExpireSlowRate() {
+void LinkEstimator::UpdateProbe(double previous_rate, MonotonicTime now) {
   if (SumSamples(samples_.size()).GetBytesPerSecond() >= GetMinFastBytesPerSecond()) {
     expiry_count_ = 0;
   }
-  if (bytes_per_second_ >= GetMinFastBytesPerSecond() || !IsLatencyBound(samples_.front()) ||
+  const bool is_latency_bound = IsLatencyBound(samples_.front());
+  if (remaining_probe_count_ > 0) {
+    if (!is_latency_bound && bytes_per_second_ <= kMinRise * previous_rate)
+      --remaining_probe_count_;
+    return;
+  }
+  if (bytes_per_second_ >= GetMinFastBytesPerSecond() || !is_latency_bound ||
       ++latency_bound_count_ < kInitialSlowSampleCount << expiry_count_) {
     return;
   }
-  // One halving by EvaluateSamples makes the link slow again.
-  bytes_per_second_ = kSteadyGain * GetMinFastBytesPerSecond();
-  rate_limit_.reset();
+  // The window and `rate_limit_` stay, so that speculation cannot flood a link that is still slow.
+  remaining_probe_count_ = kProbeSampleCount;
+  saturation_time_ = now;
   latency_bound_count_ = 0;
   expiry_count_ = std::min(expiry_count_ + 1, kMaxLifetimeDoublings);
 }
@@ -138,6 +146,8 @@ bool LinkEstimator::IsSaturated(size_t sample_count) const {
 
 void LinkEstimator::RecordTimeToFirstByte(Duration duration) {
   duration = std::min(duration, kMaxRoundTripTime);
+  if (!round_trip_time_ || duration < base_round_trip_time_) base_round_trip_time_ = duration;
+  base_round_trip_time_ += (duration - base_round_trip_time_) / 1024;
   // Queues and lost packets only ever add delay, so the estimate falls faster than it rises.
   const Duration previous = round_trip_time_.value_or(duration);
   round_trip_time_ = previous + (duration - previous) / (duration < previous ? 2 : 16);

@@ -66,19 +66,23 @@ class LinkEstimator {
   bool IsLatencyBound(const LinkSample& sample) const;
   double GetMinFastBytesPerSecond() const;
   void EvaluateSamples(MonotonicTime now);
-  void ExpireSlowRate();
+  // Suspends the slow verdict until requests fill the link without raising the estimate.
+  void UpdateProbe(double previous_rate, MonotonicTime now);
 
   uint64_t max_window_bytes_;
   double bytes_per_second_ = kInitialBytesPerSecond;
   std::atomic<bool> is_slow_ = false;
   std::optional<double> rate_limit_;
   std::optional<Duration> round_trip_time_;
+  // Excludes the link's queue. Rises only over hundreds of requests, as after a change of server.
+  Duration base_round_trip_time_ = kDefaultRoundTripTime;
   std::array<LinkSample, 5> samples_;  // The newest, which is incomplete, comes first.
   std::optional<MonotonicTime> saturation_time_;
   MonotonicTime last_receive_time_;
   MonotonicTime last_period_time_;
-  size_t latency_bound_count_ = 0;  // Of samples on a slow link, since its last saturation.
-  size_t expiry_count_ = 0;         // Since the link last delivered at a fast rate.
+  size_t latency_bound_count_ = 0;    // Of samples on a slow link, since its last saturation.
+  size_t remaining_probe_count_ = 0;  // Of samples, until the link can count as slow again.
+  size_t expiry_count_ = 0;           // Since the link last delivered at a fast rate.
 };
 
 }  // namespace zenith

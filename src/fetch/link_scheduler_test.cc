@@ -84,11 +84,37 @@ TEST_F(LinkEstimatorTest, WaitForAFirstByteDoesNotCompleteASampleOfAnEarlierUse)
 TEST_F(LinkEstimatorTest, SlowRateExpiresWithoutSaturationAndLaterEachTime) {
   const int first_lifetime = MeasureSlowLifetime();
   EXPECT_LE(first_lifetime, 16);
-  EXPECT_EQ(estimator_.GetRateLimit(now_), std::nullopt);
   EXPECT_GT(MeasureSlowLifetime(), first_lifetime);
   for (int count = 0; count < 10; ++count) EXPECT_LT(MeasureSlowLifetime(), 300);
   AddSamples(5, 1e8);
   EXPECT_EQ(MeasureSlowLifetime(), first_lifetime);
+}
+
+TEST_F(LinkEstimatorTest, ProbeOfASlowLinkKeepsItsWindowAndRateLimit) {
+  MeasureSlowLifetime();
+  EXPECT_FALSE(estimator_.IsSlow());
+  EXPECT_LE(estimator_.GetWindowBytes(), 250'000);
+  EXPECT_LT(estimator_.GetRateLimit(now_).value_or(1e9), 3e6);
+  byte_delay_ = 1s;
+  AddSamples(4, estimator_.bytes_per_second());
+  EXPECT_TRUE(estimator_.IsSlow());
+}
+
+TEST_F(LinkEstimatorTest, ProbeLastsUntilRequestsFillTheLinkAndTheRateStopsRising) {
+  MeasureSlowLifetime();
+  AddSamples(50, 1e5);
+  byte_delay_ = 1s;
+  for (double rate = 1.5e6; rate < 1e8; rate *= 1.4) {
+    AddSamples(1, rate);
+    EXPECT_FALSE(estimator_.IsSlow()) << rate;
+  }
+}
+
+TEST_F(LinkEstimatorTest, QueueingDelayIsNotTakenForTheRoundTrip) {
+  for (int count = 0; count < 50; ++count) estimator_.RecordTimeToFirstByte(500ms);
+  byte_delay_ = 600ms;
+  AddSamples(20, 2.5e5, true);
+  EXPECT_TRUE(estimator_.IsSlow());
 }
 
 TEST_F(LinkEstimatorTest, FollowsABusyLinkDownAndUp) {
