@@ -83,3 +83,17 @@ In 60 random histories of publishes, hotfixes, rollbacks and `gc`, `expire` eith
 ## Two purges and a crash, at 20 million files
 
 **Question,** written before the run. With 20 million distinct files, is a one-file publish confirmed within 2 s during two purges, a replica's crash and a takeover? The answer needs 16 idle cores.
+
+**Answer: yes during the purges and the crash, and no during a takeover,** which waits for the default timeout of 10 s. The code is eee5e190, the command `bench/run origin-scale --files 20000000`, and the machine had 16 vCPUs.
+All 5,885 confirmed files were present after three takeovers, and after a recovery on an empty disk. This is one run. An earlier one ended after the purges, because the benchmark restarted the killed replica before that had released its lock.
+
+| Step | Its seconds | Publishes | Half, 99%, slowest, s | The earlier run |
+|---|---|---|---|---|
+| Idle | | 85 | 0.17, 0.27, 0.27 | 0.26, 0.46, 0.46 |
+| Ten imports | 128 | 771 | 0.48, 2.6, 3.3 | 0.68, 3.9, 5.6 |
+| `cp` over a release | 31 | 239 | 0.22, 2.9, 3.2 | 0.22, 2.9, 3.1 |
+| **Two purges at once** | 339 | 2,670 | 0.23, 0.90, 1.5 | 0.21, 0.82, 1.7 |
+| **A replica is killed, and returns after 10 s** | 23 | 182 | 0.30, 0.44, 0.44 | |
+| **The origin is killed, paused, cut off** | 11 to 12 each | 53 | 10.1 to 11.3; slowest 12.6 | |
+
+In both runs, two of over 1,100 publishes during a `purge --quick` were refused as conflicts, because they had begun before it. None was during the two full purges.

@@ -1,11 +1,13 @@
 """Traces on their way from a job to the origin, and back to the proxies of every site."""
 
 import contextlib
+import hashlib
 import http.client
 import random
 import re
 import shutil
 import subprocess
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -63,6 +65,16 @@ def report_job(cluster, proxy):
     wait_for_push(cluster, proxy, "/app/v1")
 
 
+def request_path(cluster, proxy, path, headers=None):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.port)) as connection:
+        connection.request("GET", cluster.replicas[0].url + path, headers=headers or {})
+        return connection.getresponse().read()
+
+
+def request_bundle(cluster, proxy, bundle, headers=None):
+    request_path(cluster, proxy, f"/objects/{bundle[:2]}/{bundle[2:]}", headers)
+
+
 def wait_for_loaded_traces(mount, release):
     """A short job may end before its traces have arrived."""
     wait_until(lambda: f'learned traces of "{release}"' in mount.read_log(), "the loaded traces")
@@ -109,13 +121,10 @@ def test_an_evicted_push_is_not_complete_until_a_job_has_repeated_it(site):
     assert all((mount.path / "filler" / name).read_bytes() == filler[name] for name in filler)
     wait_until(lambda: list_pushes(proxy)["/app/v1"]["state"] == "evicted", "the eviction")
     bundle = list_pushes(proxy)["/app/v1"]["bundle"]
-    url = f"{site.replicas[0].url}/objects/{bundle[:2]}/{bundle[2:]}"
 
     def request_traces():
         """Like a job. A push is repeated only 2 s after its start."""
-        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", proxy.port)) as connection:
-            connection.request("GET", url)
-            connection.getresponse().read()
+        request_bundle(site, proxy, bundle)
         return list_pushes(proxy)["/app/v1"]["state"] == "complete"
 
     wait_until(request_traces, "the repeated push")
@@ -208,14 +217,26 @@ def test_each_proxy_of_a_site_fetches_only_what_it_owns(site):
                "only one proxy to forward each report")
 
 
-def test_siblings_start_at_the_first_request_for_a_bundle(site):
+@pytest.mark.parametrize("client", ["mount", "bundle request only"])
+def test_siblings_start_at_the_first_request_for_a_bundle(site, client):
     site.start_proxy()
     post_report(site.origin, list_reads("app/v1", make_release(1), JOB_FILES))
     release = wait_for_release(site, "/app/v1", server=site.replicas[0])
     for proxy in site.proxies:
         proxy.arguments += [f"--sibling={sibling.url}" for sibling in site.proxies]
         proxy.restart()
-    (site.start_mount().path / "app/v1/lib/a.so").stat()
+    if client == "mount":
+        (site.start_mount().path / "app/v1/lib/a.so").stat()
+    else:
+        # The request has overtaken those with which a mount tells each proxy its shard.
+        seeds = [int.from_bytes(hashlib.sha256(proxy.url.encode()).digest()[:8], "little")
+                 for proxy in site.proxies]
+        with urllib.request.urlopen(f"{site.replicas[0].url}/traces") as response:
+            index = response.read()
+        for proxy in site.proxies:
+            wait_until(lambda: request_path(site, proxy, "/traces") == index, "the proxy's index")
+        request_bundle(site, site.proxies[0], release["bundle"],
+                       {"Zenith-Shard": ",".join(map(str, seeds))})
     pushes = [wait_for_push(site, proxy, "/app/v1") for proxy in site.proxies]
     assert sum(push["total_bytes"] for push in pushes) == release["object_bytes"]
 

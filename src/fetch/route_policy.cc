@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "fetch/site_shard.h"
 #include "http/protocol.h"
 
 namespace zenith {
@@ -120,6 +121,8 @@ void RoutePolicy::StartAttempt(Route route) {
          context_.options().needs_whole_packs ? PackNeed::kWhole : PackNeed::kRange,
          context_.options().is_inspection},
         request.headers);
+    // A request for a trace bundle starts a push, and can be the proxy's first from this site.
+    if (!request.range) AddShardHeader(context_.options().proxy_urls, route.proxy, request.headers);
   }
   if (request_.IsAuxiliary()) driver_.ScheduleTimer(kAuxiliaryHedgeDelay);
   if (selector_.proxy_count() > 1 && !selector_.HasProxyAnswered(route.proxy))

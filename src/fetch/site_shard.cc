@@ -33,6 +33,14 @@ bool SiteShard::OwnsObject(const Hash& object) const {
          }) == seeds_.begin();
 }
 
+void SiteShard::AddHeaderForProxy(std::string_view url, HttpHeaders& headers) const {
+  SiteShard other = *this;
+  const auto seed = std::ranges::find(other.seeds_, GetProxySeed(url));
+  if (seed == other.seeds_.end()) return;
+  std::iter_swap(other.seeds_.begin(), seed);
+  headers.Add(kShardHeader, other.ToString());
+}
+
 std::string SiteShard::ToString() const { return fmt::to_string(fmt::join(seeds_, ",")); }
 
 }  // namespace zenith

@@ -34,6 +34,8 @@ class SiteShard {
 
   bool OwnsObject(const Hash& object) const;
   std::string ToString() const;
+  // Adds kShardHeader for the site's proxy at `url`, unless workers know it by another URL.
+  void AddHeaderForProxy(std::string_view url, HttpHeaders& headers) const;
 
  private:
   std::vector<uint64_t> seeds_;

@@ -117,16 +117,19 @@ void SiteTraces::HandleRequest(const std::string& upstream_url, HttpRequest requ
         429, "this proxy follows too many repositories, or cannot start a thread"));
   }
   if (!upstream->has_ended) upstream->last_request_time = GetMonotonicTime();
-  if (request.method == "POST" || request.headers.Contains(kShardHeader)) {
-    SiteShard shard(request.headers.Get(kShardHeader).value_or(""));
-    const WriterLock lock(upstreams_mutex_);
-    shard_ = std::move(shard);
-  }
+  RecordShard(request);
   request.origin = upstream_url;  // For ConsumeReport.
   request.path = kTracesUrlPath;
   if (!intake_->TryHandleRequest(request, responder)) {
     upstream->index_server.HandleRequest(request, responder);
   }
+}
+
+void SiteTraces::RecordShard(const HttpRequest& request) {
+  if (request.method != "POST" && !request.headers.Contains(kShardHeader)) return;
+  SiteShard shard(request.headers.Get(kShardHeader).value_or(""));
+  const WriterLock lock(upstreams_mutex_);
+  shard_ = std::move(shard);
 }
 
 SiteShard SiteTraces::GetShard() {
@@ -147,8 +150,10 @@ void SiteTraces::RecordObjectRequest(const std::string& upstream_url, const Hash
       requests.push_back({item->second, upstream_url});
     }
   }
-  if (requests.empty() || ParseFetchHeader(request.headers).is_inspection ||
-      !pusher_.StartPushes(std::move(requests), GetShard(), true) ||
+  if (requests.empty() || ParseFetchHeader(request.headers).is_inspection) return;
+  RecordShard(request);
+  const SiteShard shard = GetShard();
+  if (!pusher_.StartPushes(std::move(requests), shard, true) ||
       request.headers.Contains(kCopyHeader)) {
     return;
   }
@@ -158,6 +163,7 @@ void SiteTraces::RecordObjectRequest(const std::string& upstream_url, const Hash
                            .url = upstream_url + MakeObjectUrlPath(object),
                            .proxy_url = sibling.ToString()};
     copy.headers.Add(kCopyHeader, "1");
+    shard.AddHeaderForProxy(copy.proxy_url, copy.headers);
     http_->Start(std::move(copy), [](const StatusOr<HttpClientResponse>& /*ignored*/) {});
   }
 }

@@ -82,6 +82,7 @@ class SiteTraces {
   void UpdateUsage(const std::string& upstream_url, const ReleaseMap& releases)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(usage_mutex_);
   void SaveUsage() ABSL_EXCLUSIVE_LOCKS_REQUIRED(usage_mutex_);
+  void RecordShard(const HttpRequest& request);
   SiteShard GetShard();
 
   const ReportObserver on_report_;
