@@ -17,6 +17,15 @@ After the later fixes and the changes for speed, four models found 14 regression
 At 9a1bbf78, the 102 scripts passed again. Of 286 earlier ones, 267 passed at once. Nine passed when two leftover mounts of other tests were gone, and `user_empties_page_cache` passed
 on a second run; the cause of its failure was not examined. Eight failures are those of the sweep, including `mount_memory_limit`, and one script lacks its Python module.
 
+During the fixes of limits and outages, three models tested 4ff370ce and reported 25 finds. One of them checked a record of 698,416 reads, 371 purges, 289 power losses and 40 takeovers, with no lost publish and no wrong byte.
+Seven more tried to break the fixes, and reported 32 finds, 15 of them regressions. Their own fixes have had no second tester, except those for takeovers, nginx and site reports. Neither has e0a200c5.
+
+At 11431c38, all 171 scripts of the bugs of 0.5.0 passed. Of 299 earlier ones, 282 passed at db95e153. Nine more passed at 11431c38, once the leftover mounts of other tests were gone. The other eight need a virtual machine, a package or
+a Python module, expect what is now a refusal, or are `live_read_waits_like_pinned_job` and `mount_memory_limit`, which still takes 2.4 times as long under its limit.
+
+`test_a_stalled_replica_does_not_hold_the_cache_lock_of_nginx` failed once while those scripts ran beside it. nginx answered nothing for over 10 s, and the set-ups of unrelated tests took 27 s, so the disk had probably stalled. The test is unchanged.
+A model saw one error of the expected failure of locked pages, one early end of test_cache_eviction.py, and one duplicate inode number in a run that reloaded to 0.5.0 and back. Their causes were not found.
+
 ## Losses and wrong answers
 
 | Bug | State |
@@ -24,6 +33,8 @@ on a second run; the cause of its failure was not examined. Eight failures are t
 | Unsigned confirmations, a redirected new replica, an isolated mirror, no review of a revision forged at the replicas' upstream | [Attempts failed](remaining-trust-in-servers.md). |
 | Numbers reused after a reboot, forged statuses to a mirror or an emptied replica, an unsigned `gc` report | [No node has the evidence](remaining-trust-in-servers.md). |
 | A symlink beyond the top million entries that passes another distant one | [The index](link-index.md) covers all others. |
+| After a purge, a new job on an older revision or tag gets the tree that the mount has kept | No attempt yet. `/.zenith/revisions/N` is one directory for all jobs, so its tree must change in place, or it needs a second name. |
+| A false 404 hides the attributes of a purged file that was published again | It came with the fix of a bug that needed no fault. No attempt yet. |
 | A stale link count | [An attempt failed](bugs/link-count-outlasts-a-removed-name.md#failed-attempt). It needs a new format. |
 | A rare warm read in `usage` | [Fixed in part](bugs/usage-misses-reads.md). |
 | HTCondor's `PostCmd` and `STARTD.STARTER` if the local configuration is a command; transferred files of a revision that the worker lacks or has passed | Fixed in part; their bug files have the attempts. |
@@ -84,14 +95,14 @@ Expected failures are strict, so a test that passes now and then would fail CI.
 - `expire --keep-last` refuses more often: after `gc` has expired revisions since a kept, tagged release, and after a publish of the parent that changed only a part of an entry.
 - An image with a 32-digit hexadecimal part in a URL, as Java's download links have, needs `--keep-setting`.
 - A takeover under review keeps the shorter of two manifest lifetimes, even a forged one.
-- The first removal after an origin's start reads every catalog of a large tree.
+- The first removal after an origin's start reads every catalog of a large tree. So does the first move of a symlink such as `latest`, and each later move searches the tree: 1.1 s instead of 0.06 at 1.2 million entries.
+- A few readers of small files behind 5 to 10 Mbit/s are [10 to 25% slower](bugs/fast-link-counts-as-slow.md).
 
 ## Seen, and left alone
 
 - A crash of the daemon loses its queued cache writes, while the kernel keeps those pages. A reload writes them first.
 - A tag that no job has used does not resolve offline without a prefetch. The only fix found makes every worker fetch the revision index at every publish.
 - An older revision that no job has used since a purge can fail offline. Every worker would have to fetch the rewritten roots of all its logged revisions at each purge. Not tried.
-- A new job gets the tree from before a purge while the inode table knows that revision, because `/.zenith/revisions/N` is one directory for all jobs. A fix needs a second name for the rewritten tree. Not tried.
 - A crash in an outage loses a root catalog that the cache could not store. Shared memory would have to hold every catalog since the disk failed.
 - By the code, a redacted catalog is found again after a reload in an outage only if the revision index of the adopted manifest is cached.
 - Eight jobs of 100,000 traced files get the daemon killed under 256 MiB. [Two attempts](mount-bounds.md#several-large-jobs-under-256-mib) did not end that.
