@@ -18,7 +18,7 @@ At 9a1bbf78, the 102 scripts passed again. Of 286 earlier ones, 267 passed at on
 on a second run; the cause of its failure was not examined. Eight failures are those of the sweep, including `mount_memory_limit`, and one script lacks its Python module.
 
 During the fixes of limits and outages, three models tested 4ff370ce and reported 25 finds. One of them checked a record of 698,416 reads, 371 purges, 289 power losses and 40 takeovers, with no lost publish and no wrong byte.
-Seven more tried to break the fixes, and reported 32 finds, 15 of them regressions. Their own fixes have had no second tester, except those for takeovers, nginx and site reports. Neither has e0a200c5.
+Seven more tried to break the fixes, and reported 32 finds, about 15 of them regressions. Their own fixes have had no second tester, except those for takeovers, nginx and site reports. Neither have e0a200c5 and the undoing of the fix for republished catalogs.
 
 At 11431c38, all 171 scripts of the bugs of 0.5.0 passed. Of 299 earlier ones, 282 passed at db95e153. Nine more passed at 11431c38, once the leftover mounts of other tests were gone. The other eight need a virtual machine, a package or
 a Python module, expect what is now a refusal, or are `live_read_waits_like_pinned_job` and `mount_memory_limit`, which still takes 2.4 times as long under its limit.
@@ -34,7 +34,6 @@ A model saw one error of the expected failure of locked pages, one early end of 
 | Numbers reused after a reboot, forged statuses to a mirror or an emptied replica, an unsigned `gc` report | [No node has the evidence](remaining-trust-in-servers.md). |
 | A symlink beyond the top million entries that passes another distant one | [The index](link-index.md) covers all others. |
 | After a purge, a new job on an older revision or tag gets the tree that the mount has kept | No attempt yet. `/.zenith/revisions/N` is one directory for all jobs, so its tree must change in place, or it needs a second name. |
-| A false 404 hides the attributes of a purged file that was published again | It came with the fix of a bug that needed no fault. No attempt yet. |
 | A stale link count | [An attempt failed](bugs/link-count-outlasts-a-removed-name.md#failed-attempt). It needs a new format. |
 | A rare warm read in `usage` | [Fixed in part](bugs/usage-misses-reads.md). |
 | HTCondor's `PostCmd` and `STARTD.STARTER` if the local configuration is a command; transferred files of a revision that the worker lacks or has passed | Fixed in part; their bug files have the attempts. |

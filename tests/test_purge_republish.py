@@ -1,6 +1,8 @@
 """A publish of a purged file breaks no older tree, and leaves nothing if it is refused."""
 
+import contextlib
 import io
+import os
 import random
 import tarfile
 
@@ -8,21 +10,18 @@ import pytest
 
 from harness import write_tree
 from harness.browsing import run_reader_command
-from harness.fault_relay import QUERY_REQUEST_TYPE
+from harness.fault_relay import QUERY_REQUEST_TYPE, FaultRelay
 from harness.stored_copies import list_copies
 from harness.transactions import EXIT_CONFLICT
 from test_purge import collect_garbage, purge
-from test_purge_attributes import TOKENS, source  # noqa: F401 (fixture)
+from test_purge_attributes import NAME, TOKENS, source  # noqa: F401 (fixture)
 from test_purge_overlap import run_around
 
 BEGIN_REQUEST_TYPE = 1
 
 
-@pytest.mark.parametrize("is_purged_again", [False, True])
-@pytest.mark.parametrize("kind", ["pack", "catalog"])
-def test_mount_on_a_tag_outlasts_a_second_publish_of_a_purged_object(
-        running_cluster, source, kind, is_purged_again):  # noqa: F811
-    cluster, generator = running_cluster, random.Random(4)
+def check_mount_after_second_publish(cluster, source, kind, is_purged_again):  # noqa: F811
+    generator = random.Random(4)
     files = {f"data/file0-{index}": generator.randbytes(100) for index in range(8)}
     if kind == "pack":
         source = cluster.directory / "plain"  # noqa: F811
@@ -41,6 +40,31 @@ def test_mount_on_a_tag_outlasts_a_second_publish_of_a_purged_object(
         purge(cluster, "--content", source / "data/file0", "--timeout=2m")
     collect_garbage(cluster, "--keep=0")
     assert {name: (mount.path / "app" / name).read_bytes() for name in files} == files
+
+
+@pytest.mark.parametrize("kind, is_purged_again",
+                         [("pack", False), ("pack", True), ("catalog", True)])
+def test_mount_on_a_tag_outlasts_a_second_publish_of_a_purged_object(
+        running_cluster, source, kind, is_purged_again):  # noqa: F811
+    check_mount_after_second_publish(running_cluster, source, kind, is_purged_again)
+
+
+def test_false_404_hides_no_attribute_of_a_file_that_is_published_again(
+        cluster, source):  # noqa: F811
+    origin = cluster.start_origin()
+    cluster.publish(source, "app", "--exclude=file0")
+    cluster.publish(source, "app")
+    purge(cluster, "app/data/file0", "--timeout=2m")
+    cluster.publish(source, "nightly")
+    [(catalog_path, _)] = list_copies(origin.directory, TOKENS[0])
+    with FaultRelay(origin.port) as relay:
+        relay.rewrite = lambda path, status, body: (
+            404 if path.endswith(catalog_path.name) else status, body)
+        mount = cluster.start_mount("--no-prefetch", sources=[relay])
+        names = None
+        with contextlib.suppress(OSError):
+            names = os.listxattr(mount.path / "nightly/data/file0")
+        assert names is None or NAME in names
 
 
 def run_around_purge(cluster, request_type, *arguments, **options):

@@ -6,6 +6,6 @@
 
 **Cause.** `ExtentRelocator::RelocateCatalog` takes the 404 for a deletion by `gc`, and loads the redacted copy.
 
-**Fix.** Open. Only a tree from before the purge may use the copy, but catalogs are loaded and cached without their revision. Without the copy, [a mount on a tag fails](republish-breaks-tagged-mount.md) with no fault at all.
+**Fix.** The use of that copy is undone. Only a tree from before the purge may use it, but catalogs are loaded and cached without their revision. So [a mount on a tag fails](republish-breaks-tagged-mount.md) again in that catalog, which is no wrong answer.
 
-**Tests.** `test_false_404_hides_no_attribute_of_a_file_that_is_published_again`, an expected failure.
+**Tests.** `test_false_404_hides_no_attribute_of_a_file_that_is_published_again`.

@@ -88,20 +88,9 @@ StatusOr<Entry> MakePackEntry(const ObjectWriter& writer, std::span<const Reloca
   return MakeLinkDirectory(writer, targets);
 }
 
-// The value holds while a manifest has `scope`. No object has the size 0, so the key is that of no
-// other value in a CatalogCache.
-ObjectRef ComputeRedactionKey(const ObjectRef& scope, const ObjectRef& catalog) {
-  return {.hash = ComputeHash(scope.hash.ToHex() + catalog.hash.ToHex()), .size = 0};
-}
-
-StatusOr<ListingPtr> LoadReplacement(const TreeReader& reader, const Manifest& manifest,
-                                     const ObjectRef& catalog, const ObjectRef& scope) {
-  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
-  ZENITH_ASSIGN_OR_RETURN(const ObjectRef redacted, index.GetReplacedObject(catalog.hash));
-  ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader.LoadCatalog(redacted));
-  reader.cache()->Insert(ComputeRedactionKey(scope, catalog), listing,
-                         redacted.size * kDecodedSizeFactor);
-  return listing;
+// No object has the size 0, so the key is that of no other value in a CatalogCache.
+ObjectRef ComputeRedactionKey(const Manifest& manifest, const ObjectRef& catalog) {
+  return {.hash = ComputeHash(manifest.purge_list.hash.ToHex() + catalog.hash.ToHex()), .size = 0};
 }
 
 // Returns the directory that `object` had when it was removed from the list, or null.
@@ -202,22 +191,18 @@ StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifes
                                          const ObjectRef& catalog) {
   ZENITH_ASSIGN_OR_RETURN(const bool is_purged, IsPackPurged(reader, manifest, catalog.hash));
   if (!is_purged) return nullptr;
-  return LoadReplacement(reader, manifest, catalog, manifest.purge_list);
-}
-
-StatusOr<ListingPtr> LoadUnlistedCatalog(const TreeReader& reader, const Manifest& manifest,
-                                         const ObjectRef& catalog) {
-  ZENITH_ASSIGN_OR_RETURN(const EntryPtr directory,
-                          FindUnlistedDirectory(reader, manifest, catalog.hash));
-  if (directory == nullptr) return nullptr;
-  return LoadReplacement(reader, manifest, catalog, manifest.revision_index);
+  ZENITH_ASSIGN_OR_RETURN(const auto index, RevisionIndex::Open(reader, manifest.revision_index));
+  ZENITH_ASSIGN_OR_RETURN(const ObjectRef redacted, index.GetReplacedObject(catalog.hash));
+  ZENITH_ASSIGN_OR_RETURN(ListingPtr listing, reader.LoadCatalog(redacted));
+  reader.cache()->Insert(ComputeRedactionKey(manifest, catalog), listing,
+                         redacted.size * kDecodedSizeFactor);
+  return listing;
 }
 
 ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
                                const ObjectRef& catalog) {
   if (manifest.purge_list.size == 0) return nullptr;
-  auto cached = cache.Find(ComputeRedactionKey(manifest.purge_list, catalog));
-  if (!cached) cached = cache.Find(ComputeRedactionKey(manifest.revision_index, catalog));
+  const auto cached = cache.Find(ComputeRedactionKey(manifest, catalog));
   return cached ? std::get<ListingPtr>(*cached) : nullptr;
 }
 
@@ -230,7 +215,7 @@ StatusOr<ListingPtr> ReuseRedactedCatalog(const TreeReader& reader, const Manife
   ZENITH_ASSIGN_OR_RETURN(const std::set<Hash> later_ids,
                           ListPurgedContentIds(reader, manifest, earlier.purge_revision));
   if (HasContentAmong(*listing, later_ids)) return nullptr;
-  reader.cache()->Insert(ComputeRedactionKey(manifest.purge_list, catalog), listing,
+  reader.cache()->Insert(ComputeRedactionKey(manifest, catalog), listing,
                          catalog.size * kDecodedSizeFactor);
   return listing;
 }

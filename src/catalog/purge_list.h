@@ -41,12 +41,8 @@ StatusOr<Extent> RelocateUnlistedExtent(const TreeReader& reader, const Manifest
 // of `catalog` without them, or null if it is not withdrawn.
 StatusOr<ListingPtr> LoadRedactedCatalog(const TreeReader& reader, const Manifest& manifest,
                                          const ObjectRef& catalog);
-// Likewise for a catalog that a publish has removed from the list. Only for one that is deleted.
-StatusOr<ListingPtr> LoadUnlistedCatalog(const TreeReader& reader, const Manifest& manifest,
-                                         const ObjectRef& catalog);
 // Returns the last result of LoadRedactedCatalog for `catalog` and the purge list of `manifest`, or
-// of LoadUnlistedCatalog for `manifest` itself, or null. So a publish of the same catalog ends the
-// replacement.
+// null. A publish of the same catalog changes that list, and so ends the replacement.
 ListingPtr FindRedactedCatalog(CatalogCache& cache, const Manifest& manifest,
                                const ObjectRef& catalog);
 // Returns FindRedactedCatalog for `earlier` if LoadRedactedCatalog would give the same attributes

@@ -1,18 +1,14 @@
 """Open bugs of the publisher's commands. Each docstring starts with the id in journal/bugs/."""
 
-import contextlib
 import os
 import random
 from pathlib import Path
 
-from harness.fault_relay import FaultRelay
-from harness.stored_copies import list_copies
 from harness.trees import write_tree
 from test_link_guard import publish_distant_view
 from test_publish_conflicts import check_restarted_publish
-from test_purge import purge
-from test_purge_attributes import NAME, TOKENS
 from test_purge_attributes import source as attribute_source  # noqa: F401 (fixture)
+from test_purge_republish import check_mount_after_second_publish
 
 
 def test_link_count_follows_the_removal_of_a_name(cluster, tmp_path):
@@ -57,20 +53,7 @@ def test_link_through_another_distant_link_is_protected(cluster):
     cluster.run_publisher_command("rm", "app/v1/bin/tool", expected_exit_code=1)
 
 
-def test_false_404_hides_no_attribute_of_a_file_that_is_published_again(
-        cluster, attribute_source):  # noqa: F811
-    """false-404-hides-republished-attributes"""
-    origin = cluster.start_origin()
-    cluster.publish(attribute_source, "app", "--exclude=file0")
-    cluster.publish(attribute_source, "app")
-    purge(cluster, "app/data/file0", "--timeout=2m")
-    cluster.publish(attribute_source, "nightly")
-    [(catalog_path, _)] = list_copies(origin.directory, TOKENS[0])
-    with FaultRelay(origin.port) as relay:
-        relay.rewrite = lambda path, status, body: (
-            404 if path.endswith(catalog_path.name) else status, body)
-        mount = cluster.start_mount("--no-prefetch", sources=[relay])
-        names = None
-        with contextlib.suppress(OSError):
-            names = os.listxattr(mount.path / "nightly/data/file0")
-        assert names is None or NAME in names
+def test_mount_on_a_tag_outlasts_a_second_publish_of_a_purged_catalog(
+        running_cluster, attribute_source):  # noqa: F811
+    """republish-breaks-tagged-mount"""
+    check_mount_after_second_publish(running_cluster, attribute_source, "catalog", False)

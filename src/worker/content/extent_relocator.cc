@@ -61,10 +61,6 @@ StatusOr<ListingPtr> ExtentRelocator::RelocateCatalog(const TreeReader& reader,
   const TreeReader cache_reader = source_.make_cache_reader(loads);
   StatusOr<ListingPtr> listing = LoadRedactedCatalog(
       loads.HasTransientFailure() ? cache_reader : reader, verified->manifest, catalog);
-  // A later revision has had this catalog again, so only its deletion justifies the copy.
-  if (listing.ok() && *listing == nullptr && !loads.HasTransientFailure() &&
-      !absl::IsCancelled(error))
-    listing = LoadUnlistedCatalog(reader, verified->manifest, catalog);
   if (!listing.ok() && !IsPending(listing.status())) {
     // An adoption fetches the purge list, but not the revision index that names the copy.
     for (const auto& earlier : source_.list_purge_manifests()) {
